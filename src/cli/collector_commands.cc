@@ -41,25 +41,28 @@ Result<CollectorRunReport> RunWithProgress(Admin& admin,
   return report.get();
 }
 
-void PrintReport(const CommonOptions& options, const CollectorRunReport& report, bool is_dry_run) {
-  const Json json = {{"dry_run", is_dry_run},
-                     {"round", report.round},
-                     {"authored_round_count", report.authored_round_count},
-                     {"contested_marker_count", report.contested_marker_count},
-                     {"deleted_object_count", report.deleted_object_count},
-                     {"deleted_bytes", report.deleted_bytes},
-                     {"reclaimable_object_count", report.reclaimable_object_count},
-                     {"reclaimable_bytes", report.reclaimable_bytes}};
+Json EncodeRunReport(const CollectorRunReport& report, bool is_dry_run) {
+  return {{"dry_run", is_dry_run},
+          {"round", report.round},
+          {"authored_round_count", report.authored_round_count},
+          {"contested_marker_count", report.contested_marker_count},
+          {"deleted_object_count", report.deleted_object_count},
+          {"deleted_bytes", report.deleted_bytes},
+          {"reclaimable_object_count", report.reclaimable_object_count},
+          {"reclaimable_bytes", report.reclaimable_bytes}};
+}
+
+Json SummarizeRunReport(const CollectorRunReport& report, bool is_dry_run) {
   const std::string reclaimable = fmt::format("{} objects, {}", report.reclaimable_object_count,
                                               FormatBytes(report.reclaimable_bytes));
-  const Json summary =
-      is_dry_run ? Json{{"dry run", "nothing was written or deleted"}, {"reclaimable", reclaimable}}
-                 : Json{{"round", report.round},
-                        {"rounds committed by this run", report.authored_round_count},
-                        {"deleted", fmt::format("{} objects, {}", report.deleted_object_count,
-                                                FormatBytes(report.deleted_bytes))},
-                        {"reclaimable later", reclaimable}};
-  PrintResult(options, json, FormatFields(summary));
+  if (is_dry_run) {
+    return {{"dry run", "nothing was written or deleted"}, {"reclaimable", reclaimable}};
+  }
+  return {{"round", report.round},
+          {"rounds committed by this run", report.authored_round_count},
+          {"deleted", fmt::format("{} objects, {}", report.deleted_object_count,
+                                  FormatBytes(report.deleted_bytes))},
+          {"reclaimable later", reclaimable}};
 }
 
 Result<ExitCode> RunCollector(const CommonOptions& options, const RunArguments& arguments) {
@@ -70,7 +73,8 @@ Result<ExitCode> RunCollector(const CommonOptions& options, const RunArguments& 
   DEED_ASSIGN_OR_RETURN(const auto admin, OpenAdmin(options));
   DEED_ASSIGN_OR_RETURN(const CollectorRunReport report,
                         RunWithProgress(*admin, [&] { return admin->RunCollector(request); }));
-  PrintReport(options, report, request.is_dry_run);
+  PrintResult(options, EncodeRunReport(report, request.is_dry_run),
+              FormatFields(SummarizeRunReport(report, request.is_dry_run)));
   return ExitCode::kSuccess;
 }
 
@@ -78,7 +82,13 @@ Result<ExitCode> EraseGarbage(const CommonOptions& options, const EraseRequest& 
   DEED_ASSIGN_OR_RETURN(const auto admin, OpenAdmin(options));
   DEED_ASSIGN_OR_RETURN(const CollectorRunReport report,
                         RunWithProgress(*admin, [&] { return admin->EraseGarbage(request); }));
-  PrintReport(options, report, /*is_dry_run=*/false);
+  Json json = EncodeRunReport(report, /*is_dry_run=*/false);
+  json["staged_chunk_count"] = report.staged_chunk_count;
+  json["multipart_upload_count"] = report.multipart_upload_count;
+  Json summary = SummarizeRunReport(report, /*is_dry_run=*/false);
+  summary["kept"] = fmt::format("{} chunks of staged uploads, {} multipart uploads",
+                                report.staged_chunk_count, report.multipart_upload_count);
+  PrintResult(options, json, FormatFields(summary));
   return ExitCode::kSuccess;
 }
 
@@ -145,6 +155,15 @@ void AddCollectorCommands(Program& program) {
                    "Replaces the servers' retention period, so running queries may fail");
   AddSecondsOption(erase, "--max-duration", request->timeout, "Bound on the whole run",
                    kMinTimeout);
+  erase.add_flag("--end-undo", request->ends_undo, "End the undo of all drops in the pool");
+  erase.add_flag("--end-views", request->ends_views,
+                 "End the views of the namespaces that keep removed parts");
+  erase.add_flag("--keep-uploads", request->keeps_uploads,
+                 "Succeed although open uploads may hold copies of removed bytes");
+  erase.add_flag("--accept-versioning", request->accepts_versioning,
+                 "Succeed although the bucket may keep deleted objects as noncurrent versions");
+  erase.add_flag("--skip-sweep", request->skips_sweep,
+                 "Do not list the whole pool for the uploads of crashed nodes");
 
   program.AddCommand("status", "Show sizes, and what delays reclamation", PrintCollectorStatus,
                      &group);

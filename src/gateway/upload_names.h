@@ -15,13 +15,14 @@
 #include <vector>
 
 #include "deed/transaction.h"
+#include "format/gateway_names.h"
 #include "gateway/object_mapping.h"
 #include "s3_server/s3_backend.h"
 
 namespace deed {
 
 inline constexpr size_t kUploadIdBytes = 16;
-inline constexpr std::string_view kRecordPrefix = "key/";
+inline constexpr std::string_view kRecordPrefix = kUploadRecordPrefix;
 
 // Record names start with kRecordPrefix, and sort by GetRecordGroup. Within a group, only those of
 // keys without \1 sort by upload id.

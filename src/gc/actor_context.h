@@ -58,6 +58,7 @@ struct ActorContext {
   std::optional<TimePoint> fold_start_time = {};
   // The most segments that one log added in the last round.
   uint64_t max_log_growth = 0;
+  Epoch min_sweep_round = 0;  // See CollectorRunOptions.
   // The next round enters them as garbage again.
   std::vector<IndexEntry> undeleted_objects = {};
   // The markers up to this round are deleted, apart from `undeleted_objects`. They are finished

@@ -41,6 +41,7 @@ class Collector::Actor {
 
   Task<Result<CollectorRunReport>> RunOnce(CollectorRunOptions options, TimePoint deadline) {
     CollectorRunReport report;
+    context_.min_sweep_round = options.min_sweep_round;
     if (options.max_round_count == 0) {  // No round reads the markers of other actors.
       DEED_CO_RETURN_IF_ERROR(co_await state_.Read(deadline));
     }

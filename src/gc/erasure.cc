@@ -1,12 +1,15 @@
 #include "gc/erasure.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <tuple>
 
 #include "gc/erasure_summary.h"
 #include "gc/index_root.h"
+#include "gc/open_holds.h"
 #include "gc/state_register.h"
+#include "log/members.h"
 #include "runtime/combinators.h"
 #include "zonal/cleanup.h"
 
@@ -32,24 +35,33 @@ std::set<uint64_t> GetSealedLogIds(const pb::IndexRoot& root) {
 
 class Erasure {
  public:
-  Erasure(PoolAccess& pool, Collector& actor, TimePoint deadline)
-      : pool_(pool), actor_(actor), deadline_(deadline) {}
+  Erasure(PoolAccess& pool, Collector& actor, uint32_t member_shard_count, ErasureOptions options,
+          TimePoint deadline)
+      : pool_(pool),
+        actor_(actor),
+        member_shard_count_(member_shard_count),
+        options_(std::move(options)),
+        deadline_(deadline) {}
 
   Task<Result<CollectorRunReport>> Run(ShardWaker wake_shards,
                                        std::optional<Duration> retention_override) {
     DEED_CO_RETURN_IF_ERROR(co_await AdvanceEpoch());
+    DEED_CO_ASSIGN_OR_RETURN(const OpenHoldMap initial_holds, co_await ReadHolds());
+    if (options_.check_preconditions) {
+      DEED_CO_RETURN_IF_ERROR(co_await options_.check_preconditions());
+    }
     const Status status = co_await WaitForAllShards(std::move(wake_shards));
     co_await WithdrawRequest();
     DEED_CO_RETURN_IF_ERROR(status);
-    // A rebuild voids the markers, and makes their objects candidates again.
-    uint64_t rebuild_count = 0;
-    do {
-      rebuild_count = rebuild_count_;
-      DEED_CO_RETURN_IF_ERROR(co_await WaitForCondemnation());
-      DEED_CO_RETURN_IF_ERROR(co_await DeleteCondemned(retention_override));
-    } while (rebuild_count != rebuild_count_);
-    DEED_CO_RETURN_IF_ERROR(co_await ApplyPendingCleanups(pool_, deadline_));
-    DEED_CO_RETURN_IF_ERROR(co_await AnnounceEnd());
+    DEED_CO_RETURN_IF_ERROR(co_await ReportRemainingHolds(initial_holds));
+    // The requests took several rounds, so every upload from before this call may be condemned now.
+    min_sweep_round_ = options_.skips_sweep ? 0 : root_->round() + 1;
+    DEED_CO_RETURN_IF_ERROR(co_await DeleteGarbage(retention_override));
+    // The sweep of a large pool may take hours, and has not delayed the other deletions.
+    if (!is_sweep_folded_) {
+      DEED_CO_RETURN_IF_ERROR(co_await WaitForSweep());
+      DEED_CO_RETURN_IF_ERROR(co_await DeleteGarbage(retention_override));
+    }
     co_return report_;
   }
 
@@ -125,6 +137,60 @@ class Erasure {
     co_return Status();
   }
 
+  Task<Result<OpenHoldMap>> ReadHolds() {
+    if (!options_.on_staged_chunks) {
+      co_return OpenHoldMap();
+    }
+    co_return co_await ReadOpenHolds(pool_, *root_, deadline_);
+  }
+
+  // The chunks of a hold that has ended by the latest cut are deleted with the other garbage.
+  Task<Status> ReportRemainingHolds(const OpenHoldMap& initial_holds) {
+    if (initial_holds.empty()) {
+      co_return Status();
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const OpenHoldMap holds, co_await ReadHolds());
+    std::map<uint64_t, uint64_t> chunk_counts;  // By log id.
+    for (const auto& [object_id, log] : holds) {
+      if (initial_holds.contains(object_id)) {
+        ++chunk_counts[log.value];
+      }
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const std::vector<pb::Member> members,
+                             co_await ReadMembers(pool_, member_shard_count_, deadline_));
+    for (const auto& [log_id, chunk_count] : chunk_counts) {
+      const auto member = std::ranges::find(members, log_id, &pb::Member::log_id);
+      options_.on_staged_chunks(member == members.end() ? "" : member->server_id(), chunk_count);
+    }
+    co_return Status();
+  }
+
+  Task<Status> DeleteGarbage(std::optional<Duration> retention_override) {
+    // A rebuild voids the markers, and makes their objects candidates again.
+    uint64_t rebuild_count = 0;
+    do {
+      rebuild_count = rebuild_count_;
+      DEED_CO_RETURN_IF_ERROR(co_await WaitForCondemnation());
+      DEED_CO_RETURN_IF_ERROR(co_await DeleteCondemned(retention_override));
+    } while (rebuild_count != rebuild_count_);
+    DEED_CO_RETURN_IF_ERROR(co_await ApplyPendingCleanups(pool_, deadline_));
+    co_return co_await AnnounceEnd();
+  }
+
+  bool IsSwept() const { return root_->sweep().completed_start_round() >= min_sweep_round_; }
+
+  Task<Status> WaitForSweep() {
+    while (!IsSwept()) {
+      if (const Status status = (co_await RunStep({})).status(); !status.ok()) {
+        co_return AddContext(
+            status,
+            "the recorded objects are erased, but the sweep for the uploads of crashed nodes has "
+            "not finished; raise --max-duration, or pass --skip-sweep (EraseRequest::skips_sweep)");
+      }
+    }
+    co_return Status();
+  }
+
   // It follows the deletions, so that no cache can read the erased bytes again.
   Task<Status> AnnounceEnd() {
     const auto announce = [this](pb::CollectorState& state) {
@@ -173,7 +239,10 @@ class Erasure {
         co_await Sleep(pool_.runtime, kRoundSpacing);
         continue;
       }
-      fold_round = fold_round == 0 ? root.round() : fold_round;
+      if (fold_round == 0) {
+        fold_round = root.round();
+        is_sweep_folded_ = IsSwept();
+      }
       count += root.tiers().empty() || root.tiers(0).round() > fold_round ? 1 : 0;
     }
     co_return Status();
@@ -214,6 +283,7 @@ class Erasure {
 
   // Runs the actor once, and returns the index after it.
   Task<Result<CommittedIndex>> RunStep(CollectorRunOptions options) {
+    options.min_sweep_round = min_sweep_round_;
     DEED_CO_ASSIGN_OR_RETURN(CollectorRunReport report, co_await RunUnsuspended(options));
     report.authored_round_count += report_.authored_round_count;
     report.contested_marker_count += report_.contested_marker_count;
@@ -222,27 +292,33 @@ class Erasure {
     report_ = report;
     DEED_CO_ASSIGN_OR_RETURN(CommittedIndex index, co_await ReadCommittedIndex(pool_, deadline_));
     rebuild_count_ = index.state.rebuild_count();
+    root_ = index.root;
     co_return index;
   }
 
   PoolAccess& pool_;
   Collector& actor_;
+  const uint32_t member_shard_count_;
+  const ErasureOptions options_;
   const TimePoint deadline_;
   StateRegister state_{pool_};
   uint64_t request_number_ = 0;
   Epoch view_epoch_ = 0;
   std::set<uint64_t> sealed_log_ids_;  // In the cut that has shown the latest request executed.
   uint64_t rebuild_count_ = 0;         // After the latest step.
+  IndexRootPointer root_;              // Likewise.
+  Epoch min_sweep_round_ = 0;
+  bool is_sweep_folded_ = false;  // The latest condemnation covers all that the sweep has found.
   CollectorRunReport report_;
 };
 
 }  // namespace
 
 Task<Result<CollectorRunReport>> EraseGarbage(PoolAccess& pool, Collector& actor,
-                                              ShardWaker wake_shards,
+                                              uint32_t member_shard_count, ShardWaker wake_shards,
                                               std::optional<Duration> retention_override,
-                                              TimePoint deadline) {
-  Erasure erasure(pool, actor, deadline);
+                                              ErasureOptions options, TimePoint deadline) {
+  Erasure erasure(pool, actor, member_shard_count, std::move(options), deadline);
   co_return co_await erasure.Run(std::move(wake_shards), retention_override);
 }
 

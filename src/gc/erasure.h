@@ -16,8 +16,8 @@ using ShardWaker = std::function<Task<Result<size_t>>()>;
 // the servers' retention period for these deletions. Fails with kUnavailable, and names the cause,
 // if that takes until `deadline`.
 Task<Result<CollectorRunReport>> EraseGarbage(PoolAccess& pool, Collector& actor,
-                                              ShardWaker wake_shards,
+                                              uint32_t member_shard_count, ShardWaker wake_shards,
                                               std::optional<Duration> retention_override,
-                                              TimePoint deadline);
+                                              ErasureOptions options, TimePoint deadline);
 
 }  // namespace deed

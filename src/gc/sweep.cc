@@ -24,6 +24,7 @@ constexpr std::chrono::duration<double> kShortPassDuration = 30min;
 constexpr std::chrono::duration<double> kLongPassDuration = std::chrono::days(5);
 constexpr double kShortPassKeysPerSecond = 700;
 constexpr double kMaxPagesPerRound = 1024;
+constexpr Duration kMaxRequestedSweepPerRound = 15s;
 
 // Returns the time since the last round began, which is longer in an idle pool.
 Duration GetRoundPeriod(const ActorContext& actor) {
@@ -57,10 +58,14 @@ uint64_t GetPageCount(const ActorContext& actor, const pb::CollectorState& annou
                                std::ceil(round * pages_per_round));
 }
 
-// Returns the next page, or none after an error, and moves `cursor`.
-Task<std::vector<ListedObject>> ListNextPage(ActorContext& actor, pb::SweepCursor& cursor,
-                                             TimePoint deadline) {
+// Returns the next page, or none after an error, and moves `cursor`. `round` is 0 if it may ignore
+// some of the listed objects.
+Task<std::vector<ListedObject>> ListNextPage(ActorContext& actor, Epoch round,
+                                             pb::SweepCursor& cursor, TimePoint deadline) {
   const bool has_token = !cursor.continuation_token().empty();
+  if (round == 0 || (!has_token && cursor.last_key().empty())) {
+    cursor.set_start_round(round);
+  }
   ListRequest request{.start_after = has_token ? "" : cursor.last_key(),
                       .continuation_token = cursor.continuation_token()};
   Result<ListReply> page = co_await ListPage(actor.pool, std::move(request),
@@ -76,6 +81,8 @@ Task<std::vector<ListedObject>> ListNextPage(ActorContext& actor, pb::SweepCurso
   cursor.set_continuation_token(page->continuation_token);
   if (page->continuation_token.empty()) {
     cursor.clear_last_key();
+    cursor.set_completed_start_round(
+        std::max(cursor.completed_start_round(), cursor.start_round()));
     actor.pool.runtime.Count<"gc.sweep_passes">();
   } else if (!page->objects.empty()) {
     cursor.set_last_key(page->objects.back().key);
@@ -135,11 +142,23 @@ uint64_t GetMaxLogGrowth(const pb::IndexRoot& parent, const pb::IndexRoot& root)
 Task<SweepResult> SweepPool(ActorContext& actor, const pb::CollectorState& announced,
                             const pb::IndexRoot& parent, TimePoint deadline) {
   SweepResult result{.cursor = parent.sweep()};
+  uint64_t page_count = GetPageCount(actor, announced, parent);
   // A slow listing does not lengthen the rounds.
-  const TimePoint end_time = actor.GetTime() + std::max<Duration>(GetRoundPeriod(actor) / 2, 1s);
+  TimePoint end_time = actor.GetTime() + std::max<Duration>(GetRoundPeriod(actor) / 2, 1s);
+  const Epoch round = announced.pins().empty() ? announced.announced_round() : 0;
+  if (result.cursor.completed_start_round() < actor.min_sweep_round &&
+      actor.min_sweep_round <= round) {
+    page_count = static_cast<uint64_t>(kMaxPagesPerRound);
+    end_time = actor.GetTime() + kMaxRequestedSweepPerRound;
+    if (result.cursor.start_round() < actor.min_sweep_round) {
+      result.cursor.clear_continuation_token();
+      result.cursor.clear_last_key();
+    }
+  }
   std::vector<pb::CollectorObject> collector_objects;
-  for (uint64_t count = GetPageCount(actor, announced, parent); count > 0; --count) {
-    const std::vector<ListedObject> page = co_await ListNextPage(actor, result.cursor, deadline);
+  for (; page_count > 0; --page_count) {
+    const std::vector<ListedObject> page =
+        co_await ListNextPage(actor, round, result.cursor, deadline);
     for (const ListedObject& listed : page) {
       if (std::optional<ObjectId> object = ObjectId::ParseKey(listed.key)) {
         result.objects.push_back(*std::move(object));

@@ -6,6 +6,7 @@
 #include "format/keys.h"
 #include "fsck/fsck.h"
 #include "gc/control.h"
+#include "library/checked_erasure.h"
 #include "library/embedded_node.h"
 #include "library/object_inspection.h"
 #include "library/option_checks.h"
@@ -59,7 +60,7 @@ class PoolAdmin final : public Admin {
     DEED_ASSIGN_OR_RETURN(const std::unique_ptr<EmbeddedNode> actor,
                           OpenActor(NodeMode::kTransient));
     return actor->RunBlocking([&](LibraryComponents& node) {
-      return node.core->EraseGarbage(request.retention, GetDeadlineAfter(request.timeout));
+      return RunCheckedErasure(*node.core, request, GetDeadlineAfter(request.timeout));
     });
   }
 

@@ -395,14 +395,16 @@ Task<Result<CollectorRunReport>> NodeCore::RunCollector(CollectorRunOptions opti
 }
 
 Task<Result<CollectorRunReport>> NodeCore::EraseGarbage(std::optional<Duration> retention_override,
-                                                        TimePoint deadline) {
+                                                        TimePoint deadline,
+                                                        ErasureOptions options) {
   if (components_->options.mode == NodeMode::kReadOnly) {
     co_return MakeError(StatusCode::kPermissionDenied, "the node is read-only");
   }
   const std::unique_ptr<Collector> actor = components_->CreateCollector();
   const auto wake_shards = [&] { return WakeRetainingShards(*components_, deadline); };
   co_return co_await RunUntilClosed(
-      deed::EraseGarbage(components_->pool, *actor, wake_shards, retention_override, deadline));
+      deed::EraseGarbage(components_->pool, *actor, components_->settings.member_shard_count(),
+                         wake_shards, retention_override, std::move(options), deadline));
 }
 
 NodeStatus NodeCore::GetStatus() const {

@@ -90,7 +90,7 @@ class NodeCore {
   Task<Result<CollectorRunReport>> RunCollector(CollectorRunOptions options, TimePoint deadline);
   // See gc/erasure.h.
   Task<Result<CollectorRunReport>> EraseGarbage(std::optional<Duration> retention_override,
-                                                TimePoint deadline);
+                                                TimePoint deadline, ErasureOptions options = {});
 
   // See EpochTracker::WaitForFinishedErasure. Only a node with a log polls for that.
   Task<> WaitForFinishedErasure();

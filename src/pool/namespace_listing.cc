@@ -133,4 +133,20 @@ Task<Result<NamespacePage>> ListBoundShards(PoolAccess& pool, ListOptions option
   return ListNames(pool, std::move(options), /*lists_children=*/true, deadline);
 }
 
+Task<Status> VisitBoundShards(PoolAccess& pool, size_t max_visits_in_flight,
+                              std::function<Task<Status>(std::string)> visit, TimePoint deadline) {
+  for (ListOptions options{.limit = kMaxListLimit};;) {
+    DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
+                             co_await ListBoundShards(pool, options, deadline));
+    const std::vector<std::string>& names = page.namespace_names;
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunInParallel(pool.runtime, names.size(), max_visits_in_flight,
+                               [&](size_t index) { return visit(names[index]); }));
+    if (!page.is_truncated) {
+      co_return Status();
+    }
+    options.start_after = names.back();
+  }
+}
+
 }  // namespace deed

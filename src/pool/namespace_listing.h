@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <string>
+
 #include "attempt/pool_access.h"
 #include "deed/part.h"
 #include "runtime/task.h"
@@ -14,5 +17,9 @@ Task<Result<NamespacePage>> ListBoundNamespaces(PoolAccess& pool, ListOptions op
 // The same, with the names of child shards too.
 Task<Result<NamespacePage>> ListBoundShards(PoolAccess& pool, ListOptions options,
                                             TimePoint deadline);
+
+// Calls `visit` with the name of each shard of the pool. Ends at the first error.
+Task<Status> VisitBoundShards(PoolAccess& pool, size_t max_visits_in_flight,
+                              std::function<Task<Status>(std::string)> visit, TimePoint deadline);
 
 }  // namespace deed

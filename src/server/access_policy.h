@@ -8,13 +8,10 @@
 #include <vector>
 
 #include "deed/status.h"
+#include "format/gateway_names.h"
 #include "runtime/hash.h"
 
 namespace deed {
-
-// The gateway keeps its own state of bucket B in the namespaces B + suffix.
-inline constexpr std::string_view kUploadNamespaceSuffix = "/s3-uploads";
-inline constexpr std::string_view kMarkerNamespaceSuffix = "/s3-writes";
 
 enum class Permission { kRead, kWrite };
 

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "catalog/view_parts.h"
-#include "deed/limits.h"
 #include "pool/binding.h"
 #include "pool/namespace_listing.h"
 #include "pool/unloaded_directory.h"
@@ -140,18 +139,8 @@ Task<Result<std::vector<ShardId>>> ListRetainingShards(PoolAccess& pool, TimePoi
     }
     co_return Status();
   };
-  for (ListOptions options{.limit = kMaxListLimit};;) {
-    DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
-                             co_await ListBoundShards(pool, options, deadline));
-    const std::vector<std::string>& names = page.namespace_names;
-    DEED_CO_RETURN_IF_ERROR(
-        co_await RunInParallel(pool.runtime, names.size(), kMaxReadsInFlight,
-                               [&](size_t index) { return check(names[index]); }));
-    if (!page.is_truncated) {
-      co_return shards;
-    }
-    options.start_after = names.back();
-  }
+  DEED_CO_RETURN_IF_ERROR(co_await VisitBoundShards(pool, kMaxReadsInFlight, check, deadline));
+  co_return shards;
 }
 
 }  // namespace deed

@@ -54,7 +54,7 @@ def check_and_erase_retained_parts(node, expected, environment):
     # The lease is one day, so the view may have expired since the archive was written.
     views = node.request("GET", format_path("viewed", "views")).expect(200).json["views"]
     assert [view["revision"] for view in views] in ([], [expected["view"]["revision"]])
-    run_deed("gc", "erase", "--retention", "0", env=environment)
+    run_deed("gc", "erase", "--end-undo", "--end-views", "--retention", "0", env=environment)
 
 
 @pytest.mark.parametrize("archive_path", ARCHIVES, ids=lambda path: path.name)

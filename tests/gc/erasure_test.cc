@@ -168,6 +168,39 @@ TEST_F(ErasureTest, ARepetitionDeletesTheKeysThatWereRefused) {
   EXPECT_THAT(objects().ListKeys("blobs/"), IsEmpty());
 }
 
+TEST_F(ErasureTest, DeletesAnUnrecordedBlobThatTheSweepHasPassed) {
+  sim::SimNode& node = cluster_.StartNode("node");
+  Publish(node, "part", MakeBlobFiles("secret"));
+  const std::string key = objects().ListKeys("blobs/").at(0);
+  const Cord body = objects().Get(key)->body;
+  Commit(node, Remove{"table", "part"});
+  ASSERT_TRUE(Erase(node).ok());
+  // The listing of these keys takes many rounds, even at full speed.
+  for (int index = 0; index < 100'000; ++index) {
+    ASSERT_TRUE(objects().Overwrite(fmt::format("a/{}", index), Cord()).ok());
+  }
+  node.store().SetInterceptor([](const sim::StoreEvent& event) {
+    return event.method == StoreMethod::kList ? Duration(500ms) : Duration::zero();
+  });
+  ASSERT_TRUE(objects().Overwrite(key, body).ok());  // As by the late write of a crashed node.
+
+  EXPECT_TRUE(node.Run(node.core().EraseGarbage(0s, GetDeadline(), {.skips_sweep = true})).ok());
+  EXPECT_TRUE(objects().Contains(key));
+  EXPECT_EQ(Erase(node).message(), "");
+  EXPECT_FALSE(objects().Contains(key));
+}
+
+TEST_F(ErasureTest, FailsAfterTheOtherDeletionsIfTheSweepDoesNotFinish) {
+  sim::SimNode& node = cluster_.StartNode("node");
+  PublishAndDrop(node);
+  node.store().SetInterceptor([](const sim::StoreEvent& event) {
+    return event.method == StoreMethod::kList && event.key.empty() ? Duration(1min)
+                                                                   : Duration::zero();
+  });
+  EXPECT_THAT(Erase(node).message(), testing::HasSubstr("--skip-sweep"));
+  EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
+}
+
 TEST_F(ErasureTest, RenewsARequestThatAnotherErasureHasWithdrawn) {
   sim::SimNode& node = cluster_.StartNode("node");
   PublishAndDrop(node);

@@ -26,7 +26,7 @@ with OperatorDeployment() as deployment:
     require(publish(node, "table", "kept", b"kept")[0] == 200, "a publish failed")
     content = publish_and_drop(node, "first")
     require(
-        deployment.run_json("gc", "erase", "--max-duration", "60")[0] == 0,
+        deployment.run_json("gc", "erase", "--end-undo", "--max-duration", "60")[0] == 0,
         "the first erasure failed",
     )
     require(not deployment.find_keys_containing(content), "the first erasure left the bytes")
@@ -37,7 +37,7 @@ with OperatorDeployment() as deployment:
     require(exit_code == 0, f"the repair failed: {report}")
 
     content = publish_and_drop(node, "second")
-    exit_code, report = deployment.run_json("gc", "erase", "--max-duration", "60")
+    exit_code, report = deployment.run_json("gc", "erase", "--end-undo", "--max-duration", "60")
     keys = deployment.find_keys_containing(content)
     print(f"gc erase: exit code {exit_code}: {report}")
     print(f"view ls: {deployment.run_json('view', 'ls', 'table')[1]}")

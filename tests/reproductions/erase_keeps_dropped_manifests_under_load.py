@@ -63,7 +63,7 @@ def main():
         ]
         for writer in writers:
             writer.start()
-        result = deployment.run_command("gc", "erase", "--max-duration", "130")
+        result = deployment.run_command("gc", "erase", "--end-undo", "--max-duration", "130")
         stop_event.set()
         for writer in writers:
             writer.join()

@@ -68,7 +68,9 @@ def main():
         take_over = {"type": "require", "namespace": "customers", "name": "kept"}
         if "--control" in sys.argv:
             commit_transaction(nodes[0], take_over)
-        erasure = executor.submit(deployment.run_command, "gc", "erase", "--max-duration", "100")
+        erasure = executor.submit(
+            deployment.run_command, "gc", "erase", "--end-undo", "--max-duration", "100"
+        )
         time.sleep(1)
         put_part(
             nodes[0], "new_table", "part_0", FILES

@@ -23,7 +23,7 @@ with OperatorDeployment() as deployment:
 
     findings = []
     for phase in ("before the repair", "after a successful repair"):
-        exit_code, report = deployment.run_json("gc", "erase", "--max-duration", "30")
+        exit_code, report = deployment.run_json("gc", "erase", "--end-undo", "--max-duration", "30")
         print(f"gc erase: exit code {exit_code}: {report}")
         if exit_code == 0 and (keys := deployment.find_keys_containing(content)):
             findings.append(

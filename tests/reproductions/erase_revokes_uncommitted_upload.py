@@ -20,7 +20,7 @@ with OperatorDeployment() as deployment:
     if not IS_CONTROL:
         status, reply = commit(node, mutations, operation_id)
         require(status == 422, f"the reused id got status {status}: {reply}")
-    exit_code, report = deployment.run_json("gc", "erase", "--max-duration", "60")
+    exit_code, report = deployment.run_json("gc", "erase", "--keep-uploads", "--max-duration", "60")
     require(exit_code == 0, f"the erasure failed: {report}")
     status, outcome = commit(node, mutations)
     report_findings(

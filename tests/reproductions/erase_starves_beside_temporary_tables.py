@@ -41,7 +41,9 @@ def main():
         thread = threading.Thread(target=run_workload, args=(node, stop_event), daemon=True)
         thread.start()
         start_time = time.monotonic()
-        result = deployment.run_command("gc", "erase", "--max-duration", str(MAX_DURATION_S))
+        result = deployment.run_command(
+            "gc", "erase", "--end-undo", "--max-duration", str(MAX_DURATION_S)
+        )
         summary = f"exit code {result.returncode} after {time.monotonic() - start_time:.0f} s"
         check_setup(thread.is_alive(), "a mutation failed")
         stop_event.set()

@@ -51,7 +51,10 @@ def main():
         findings = []
         for try_number in range(1, MAX_TRY_COUNT + 1):
             result = deployment.run_command(
-                "gc", "run" if "--control" in sys.argv else "erase", "--max-duration", "20"
+                "gc",
+                *(["run"] if "--control" in sys.argv else ["erase", "--end-undo"]),
+                "--max-duration",
+                "20",
             )
             if result.returncode != 1 or "paused" not in result.stderr:
                 exit_with_setup_error(

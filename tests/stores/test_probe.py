@@ -171,6 +171,20 @@ def test_versioned_emulator_bucket_is_reported(arguments):
         assert has_versioning_warning(store) == bool(arguments)
 
 
+@pytest.mark.parametrize(
+    ("arguments", "handler"), [(["--versioned"], ProxyHandler), ([], ConfigurationDenyingHandler)]
+)
+def test_erasure_needs_an_option_if_the_bucket_may_be_versioned(tmp_path, arguments, handler):
+    (tmp_path / "file").write_bytes(b"1")
+    with start_emulator(*arguments) as store, start_fault_proxy(store.endpoint, 0) as proxy:
+        proxy.RequestHandlerClass = handler
+        env = store.env | POOL
+        run_deed("publish", "events", "part", tmp_path, env=env)
+        erase = ["gc", "erase", "--accept-unreadable-lifecycle", f"--endpoint={proxy.endpoint}"]
+        assert b"--accept-versioning" in run_deed(*erase, env=env, exit_code=1).stderr
+        run_deed(*erase, "--accept-versioning", env=env)
+
+
 def test_versioned_minio_bucket_is_reported(tmp_path):
     with start_minio(tmp_path) as store:
         assert not has_versioning_warning(store)
