@@ -173,7 +173,7 @@ Task<Outcome> CheckedWriter::RunTry(PlannedOperation& operation, TryKind kind,
   }
   context_.Record(node_, event);  // A crash may cancel the call.
 
-  const Result<Outcome> outcome = co_await call;
+  Result<Outcome> outcome = co_await call;
   if (!reporter.Check(outcome.ok(), "promise 3: the valid operation {} failed with {}: {}",
                       operation.id.ToString(), GetCodeName(outcome.code()),
                       outcome.status().message())) {
@@ -197,6 +197,12 @@ Task<Outcome> CheckedWriter::RunTry(PlannedOperation& operation, TryKind kind,
   if (outcome->evidence) {
     context_.Record(node_, event);
   }
+  const bool may_lack_home = outcome->reason == Reason::kAborted || !outcome->evidence;
+  const std::string reported_home =
+      std::exchange(outcome->home_namespace, operation.home_namespace);
+  reporter.Check(
+      reported_home == operation.home_namespace || (may_lack_home && reported_home.empty()),
+      "S111: operation {} was reported with home \"{}\"", operation.id.ToString(), reported_home);
   context_.catalog.CheckOutcome(*outcome);
   operation.is_final = true;
   co_return *outcome;

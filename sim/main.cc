@@ -15,6 +15,7 @@
 #include "sim/backup/scenario.h"
 #include "sim/damage/scenario.h"
 #include "sim/gateway/gateway_simulation.h"
+#include "sim/operation_id_scenario.h"
 #include "sim/seed_runner.h"
 #include "sim/simulation.h"
 #include "sim/zonal_slot_scenario.h"
@@ -45,6 +46,9 @@ SeedResult RunAllScenarios(uint64_t seed, bool is_tracing) {
   }
   if (seed % kSeedsPerBackupScenario == 2) {
     AddScenarioResult(RunBackupScenario(seed, is_tracing), result);
+  }
+  if (seed % kSeedsPerDamageScenario == 5) {
+    AddScenarioResult(RunOperationIdScenario(seed, is_tracing), result);
   }
   if (seed % kSeedsPerDamageScenario == 1) {
     const SeedResult slots = RunZonalSlotScenario(seed, is_tracing);
@@ -129,6 +133,10 @@ int RunProgram(int argc, char** argv) {
          "--backup", [&] { scenario = RunBackupScenario; },
          "Run only the backup scenario, for every seed")
       ->excludes("--damage");
+  app.add_flag_callback(
+         "--operation-ids", [&] { scenario = RunOperationIdScenario; },
+         "Run only the scenario of reused operation ids, for every seed")
+      ->excludes("--damage", "--backup");
   app.add_flag("--counters", prints_counters, "Print every counter");
   app.add_option("--jobs", options.job_count, "Number of worker processes")
       ->check(CLI::Range(size_t{1}, kMaxJobCount))

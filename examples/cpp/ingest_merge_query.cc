@@ -43,7 +43,8 @@ std::string ReadColumn(deed::Node& node, const std::string& table, const deed::P
 // All tries have one operation id, so the mutations take effect at most once.
 void CommitOrExit(deed::Node& node, std::vector<deed::Mutation> mutations) {
   constexpr int kMaxTryCount = 3;
-  const deed::Transaction transaction{std::move(mutations), node.CreateOperationId()};
+  const deed::OperationId id = node.CreateOperationId(mutations);
+  const deed::Transaction transaction{std::move(mutations), id};
   for (int try_index = 0; try_index < kMaxTryCount; ++try_index) {
     const deed::Outcome outcome = GetValueOrExit(node.Commit(transaction));
     switch (outcome.kind) {

@@ -1,4 +1,4 @@
-# A process of 0.3.0 that starts after an abort outside the home commits its id (open)
+# A process of 0.3.0 that starts after an abort outside the home commits its id
 
 **Found by** a model-run review of [the fix for running nodes](older_node_commits_aborted_rename.md).
 
@@ -12,4 +12,4 @@ Hence only two designs exclude the case: no abort ever answers `refused`, which 
 
 An abort in the home, which the manual of 0.3.0 requires, holds for both versions.
 
-**Test.** `tests/reproductions/later_older_node_commits_aborted_rename.py`, which is expected to fail. It needs the programs of 0.3.0.
+**Fix.** Format 4 fences every process of 0.3.0, and its tests replace the script of this bug.

@@ -14,4 +14,4 @@ Other outcomes are reported as before, and a repetition of the operation gets it
 **Cost.** An abort does not say whether it names the home, so this also delays the aborts that do, until the last log of 0.3.0 is fenced. Each takes one read for each member shard
 and for each head of 0.3.0. [A process that starts later](later_older_node_commits_aborted_rename.md) is not covered.
 
-**Test.** `IdClaimTest.AnAbortIsUnresolvedWhileAVersionWithoutClaimsHasAnOpenLog`, and `tests/reproductions/older_node_commits_aborted_rename.py` with the programs of 0.3.0.
+**Later.** Format 4 fences every process of 0.3.0, so this check and its tests are removed.

@@ -1,4 +1,4 @@
-# One operation id commits in two namespaces that share no operation (open)
+# One operation id commits in two namespaces that share no operation (open for plain UUIDs)
 
 **Found by** the model-run `clients` test of 2027-01-08, on commit 6958471. It is what [claims](operation_id_reused_in_other_namespace.md) leave of that bug.
 
@@ -18,4 +18,12 @@ S13 of 0.3.0 also identifies an operation by its id and its home, and its manual
 
 **Rejected.** An error for an abort in an unrelated namespace. That request is identical to the abort of an operation that is still on its way to this namespace, which must be `refused` (OUT3).
 
-**Test.** `tests/reproductions/operation_id_reused_in_unrelated_namespace.py`, which is expected to fail.
+**Why a plain id needs a second write.** Take two uses of one plain id in namespaces with different leaders. The first is acknowledged after one write, to its own leader's log, and all
+processes then stop. The id says nothing about that log. So the second use must either read every log of the pool, or each use must also write to a key that the id selects. The abort of
+an id in namespace N has the same limit: its request and N's state are identical whether the operation is on its way to N or has committed elsewhere.
+
+**Fix (S111).** An [aligned id](../operation-ids.md) contains a hash of its home, and all clients create such ids by default. Another home answers 400 and writes nothing. For a plain id,
+the refusal of an abort now states what it proves, and names no home. It used to name the namespace of the request, so two outcomes of one operation could differ in that field.
+
+**Tests.** `IdClaimTest.AnAlignedIdIsRejectedInAnotherHomeWithoutAWrite`, `AnAlignedIdIsAbortedOnlyInItsHome` and `AnAbortBeforeTheClaimsReportsNoHome`. The script for plain ids is
+`tests/reproductions/operation_id_reused_in_unrelated_namespace.py`, which is expected to fail.

@@ -84,11 +84,4 @@ OperationId AlignOperationId(const OperationId& plain_id, std::string_view home_
   return plain_id.AlignWith(home_namespace, FindFirstName(operation, home_namespace));
 }
 
-void AlignIdWithHome(std::string_view home_namespace, const pb::Operation& operation,
-                     OperationId& id) {
-  std::string hash;
-  AppendBigEndian(HashName(FindFirstName(operation, home_namespace)) >> 16, kIdHashBytes, hash);
-  std::ranges::copy(hash, id.bytes.end() - kIdHashBytes);
-}
-
 }  // namespace deed

@@ -50,9 +50,4 @@ inline bool HasSeveralHomes(const pb::ShardMap& map, std::string_view operation_
   return GetShardNumbers(map, GetGenerationOfId(map, operation_id)).size() > 1;
 }
 
-// Changes random bits of `id`, so that its shard is the home shard of `operation` in nearly every
-// map. The operation then needs no claim in its home.
-void AlignIdWithHome(std::string_view home_namespace, const pb::Operation& operation,
-                     OperationId& id);
-
 }  // namespace deed

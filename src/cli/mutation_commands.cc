@@ -12,6 +12,8 @@
 #include "cli/file_io.h"
 #include "cli/signal_report.h"
 #include "cli/undo_report.h"
+#include "deed/limits.h"
+#include "runtime/event_loop.h"
 #include "server/transaction_json.h"
 #include "store/store_config.h"
 
@@ -64,8 +66,9 @@ Result<ExitCode> RunTransaction(const CommonOptions& options, Json transaction,
                           client->Stage(GetHomeNamespace(mutations), part));
   }
   // A new id is created only now, because a long upload could leave it below the horizon.
-  const OperationRequest operation{GetHomeNamespace(mutations),
-                                   operation_id.value_or(client->CreateOperationId())};
+  const OperationRequest operation{
+      GetHomeNamespace(mutations),
+      operation_id.value_or(AlignOperationId(client->CreateOperationId(), mutations))};
   ReportUnresolvedOnSignal(operation);
   DEED_ASSIGN_OR_RETURN(Json outcome, client->Commit(transaction, operation));
   if (const auto* drop = std::get_if<Drop>(&mutations.front());
@@ -77,7 +80,9 @@ Result<ExitCode> RunTransaction(const CommonOptions& options, Json transaction,
 }
 
 void AddOperationIdOption(CLI::App& command, std::optional<std::string>& operation_id) {
-  command.add_option("--operation-id", operation_id, "UUIDv7; repeat it to retry an operation")
+  command
+      .add_option("--operation-id", operation_id,
+                  "From `deed operation-id`, or a UUIDv7; repeat it to retry an operation")
       ->type_name("ID");
 }
 
@@ -214,6 +219,29 @@ void AddOperationCommand(Program& program) {
   command.add_flag("--verify", arguments->is_verified, "Check the evidence against the store");
 }
 
+void AddOperationIdCommand(Program& program) {
+  struct Arguments {
+    std::string home_namespace;
+    std::string name;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  const auto run = [arguments](const CommonOptions& options) -> Result<ExitCode> {
+    DEED_RETURN_IF_ERROR(ValidateName("namespace", arguments->home_namespace, kMaxNamespaceBytes));
+    EventLoop loop;
+    const std::string id = OperationId::Create(loop.GetWallTimeMs(), loop.GenerateBytes<16>())
+                               .AlignWith(arguments->home_namespace, arguments->name)
+                               .ToString();
+    PrintResult(options, {{"operation_id", id}}, id + '\n');
+    return ExitCode::kSuccess;
+  };
+  CLI::App& command = program.AddCommand("operation-id", "Print a new id for --operation-id", run);
+  command
+      .add_option("NAMESPACE", arguments->home_namespace,
+                  "The least namespace that the operation mutates")
+      ->required();
+  command.add_option("NAME", arguments->name, "The first part name that it has there");
+}
+
 }  // namespace
 
 void AddMutationCommands(Program& program) {
@@ -239,6 +267,7 @@ void AddMutationCommands(Program& program) {
       .AddField("TO_NAMESPACE", "to_namespace", "An empty namespace");
   AddTransactionCommand(program);
   AddOperationCommand(program);
+  AddOperationIdCommand(program);
 }
 
 }  // namespace deed

@@ -227,7 +227,7 @@ class Round {
       RemoveFoldedCorrections(announced_, state);
       state.set_commit_clock_ms(state.clock_ms());
       UpdatePoolPeriods(periods, state);
-      UpdateMinClaimedTimestamp(logs, state);
+      InitializeMinClaimedTimestamp(state);
       state.clear_round_blocker();
       state.set_round_duration_ms(ToMilliseconds(runtime_.GetTime() - start_time_));
       return true;
@@ -279,13 +279,10 @@ class Round {
     return periods;
   }
 
-  // S48. A log is unregistered only after a round has included it.
-  void UpdateMinClaimedTimestamp(const std::vector<LogStatus>& logs,
-                                 pb::CollectorState& state) const {
+  // S48. The upgrade has fenced the versions that logged no claims.
+  void InitializeMinClaimedTimestamp(pb::CollectorState& state) const {
     constexpr uint64_t kMaxCallerClockErrorMs = 3'600'000;
-    if (!std::ranges::all_of(logs, &pb::Member::logs_claims, &LogStatus::member)) {
-      state.clear_min_claimed_timestamp_ms();
-    } else if (!state.has_min_claimed_timestamp_ms()) {
+    if (!state.has_min_claimed_timestamp_ms()) {
       state.set_min_claimed_timestamp_ms(actor_.pool.clocks.GetMaxTimeMs() +
                                          kMaxCallerClockErrorMs);
     }

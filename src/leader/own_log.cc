@@ -165,7 +165,6 @@ Task<Status> OwnLog::OpenLog() {
   pb::Member member;
   member.set_log_id(log.value);
   member.set_process_id(identity_.process_id);
-  member.set_logs_claims(true);
   member.set_server_id(identity_.server_id);
   member.set_peer_address(identity_.peer_address);
   member.set_epoch_delay_ms(epochs_.GetMaxDelay() / 1ms);

@@ -15,6 +15,7 @@
 #include "routing/clock_monitor.h"
 #include "routing/cut_publisher.h"
 #include "routing/executor.h"
+#include "routing/outcome_client.h"
 #include "routing/part_decoder.h"
 #include "routing/part_lister.h"
 #include "routing/peer_service.h"
@@ -95,9 +96,11 @@ struct NodeComponents {
   PeerService peer_service{pool,     identity, tuning.peer, placement,         pending_operations,
                            verifier, own_log,  epochs,      placement_service, executor,
                            admission};
-  Submitter submitter{pool,      settings, identity,   own_log,        epochs,
-                      holds,     peers,    directory,  executor,       references,
-                      admission, router,   shard_maps, sharded_reader, woken_shards};
+  OperationSender sender{pool,     own_log,    epochs,    holds,  peers,      directory,
+                         executor, references, admission, router, shard_maps, woken_shards};
+  Submitter submitter{pool,      settings, identity,   epochs,         holds,
+                      admission, router,   shard_maps, sharded_reader, sender};
+  OutcomeClient outcome_client{pool, shard_maps, sharded_reader, sender};
 
   HistoryReader history{pool, tuning.feed, tuning.routing, reader, lister};
   StreamTable streams{

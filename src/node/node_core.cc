@@ -17,7 +17,6 @@
 #include "repack/repacker.h"
 #include "routing/id_claims.h"
 #include "routing/outcome_decoding.h"
-#include "routing/unclaimed_commits.h"
 #include "runtime/combinators.h"
 #include "runtime/timeout.h"
 #include "unload/unloader.h"
@@ -203,62 +202,38 @@ Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller) 
   if (transaction.min_try_time_ms) {
     encoded.operation.set_min_try_time_ms(*transaction.min_try_time_ms);
   }
-  co_return co_await Submit(std::move(encoded), transaction.operation_id,
-                            GetDeadline(transaction.timeout));
+  const std::optional<OperationId>& given_id = transaction.operation_id;
+  OperationId id = given_id ? *given_id : CreateOperationId();
+  const std::string home = encoded.home;
+  co_return co_await RunSubmission(components_->submitter.Submit(std::move(encoded), id, !given_id,
+                                                                 GetDeadline(transaction.timeout)),
+                                   id, home);
 }
 
 Task<Result<Outcome>> NodeCore::WaitForOperation(OperationRequest request) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.home_namespace));
-  const TimePoint deadline = GetDeadline(std::max(request.timeout, kMinLookupTimeout));
-  Result<Outcome> outcome = co_await RunUntilClosed(PollForOutcome(request));
-  if (outcome.code() == StatusCode::kInvalidArgument) {  // S48
+  Result<Outcome> outcome = co_await RunUntilClosed(components_->outcome_client.WaitForOutcome(
+      request, GetDeadline(request.timeout),
+      GetDeadline(std::max(request.timeout, kMinLookupTimeout))));
+  if (outcome.ok() || outcome.code() == StatusCode::kInvalidArgument) {
     co_return outcome;
   }
-  if (!outcome.ok()) {
-    co_return MakeUnresolvedOutcome(request.operation_id, request.home_namespace, outcome.status());
-  }
-  co_return co_await ConfirmAbort(request.home_namespace, *std::move(outcome), deadline);
+  co_return MakeUnresolvedOutcome(request.operation_id, request.home_namespace, outcome.status());
 }
 
 Task<Result<Outcome>> NodeCore::AbortOperation(OperationRequest request) {
-  const TimePoint deadline = GetDeadline(request.timeout);
-  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await AbortInHome(request));
-  co_return co_await ConfirmAbort(request.home_namespace, std::move(outcome), deadline);
-}
-
-Task<Result<Outcome>> NodeCore::ConfirmAbort(std::string namespace_name, Outcome outcome,
-                                             TimePoint deadline) {
-  if (outcome.reason != Reason::kAborted) {
-    co_return outcome;
-  }
-  const Result<bool> has_commit = co_await RunUntilClosed(HasUnclaimedCommit(
-      components_->pool, components_->settings.member_shard_count(), components_->sharded_reader,
-      namespace_name, outcome.operation_id, deadline));
-  if (!has_commit.ok()) {
-    co_return MakeUnresolvedOutcome(
-        outcome.operation_id, outcome.home_namespace,
-        AddContext(
-            has_commit.status(),
-            "the abort is stored, but a version before 0.4 may commit the id in another home; "
-            "repeat the operation to get its outcome"));
-  }
-  if (*has_commit) {
-    co_return MakeError(
-        StatusCode::kInvalidArgument,
-        "operation {} has committed, and its home is not namespace {}; name the least namespace "
-        "that it mutates, or repeat the operation to get its outcome",
-        outcome.operation_id.ToString(), QuoteText(namespace_name));
-  }
-  co_return outcome;
+  return SubmitAbort(std::move(request), /*is_home=*/false);
 }
 
 Task<Result<Outcome>> NodeCore::AbortInHome(OperationRequest request) {
+  return SubmitAbort(std::move(request), /*is_home=*/true);
+}
+
+Task<Result<Outcome>> NodeCore::SubmitAbort(OperationRequest request, bool is_home) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.home_namespace));
-  EncodedTransaction abort{.home = request.home_namespace};
-  if (request.min_try_time_ms) {
-    abort.operation.set_min_try_time_ms(*request.min_try_time_ms);
-  }
-  co_return co_await Submit(std::move(abort), request.operation_id, GetDeadline(request.timeout));
+  co_return co_await RunSubmission(
+      components_->outcome_client.AbortOperation(request, is_home, GetDeadline(request.timeout)),
+      request.operation_id, request.home_namespace);
 }
 
 Task<Result<bool>> NodeCore::IsUploadCommitted(std::weak_ptr<StagedUpload> upload) {
@@ -267,9 +242,11 @@ Task<Result<bool>> NodeCore::IsUploadCommitted(std::weak_ptr<StagedUpload> uploa
 
 Task<Status> NodeCore::ClaimRestoreKey(OperationRequest request) {
   DEED_CO_RETURN_IF_ERROR(CheckWritable(request.home_namespace));
+  NodeComponents& node = *components_;
   const auto claim = [&]() -> Task<Result<bool>> {
-    DEED_CO_RETURN_IF_ERROR(co_await components_->submitter.ClaimRestoreKey(
-        request.home_namespace, request.operation_id, GetDeadline(request.timeout)));
+    DEED_CO_RETURN_IF_ERROR(co_await deed::ClaimRestoreKey(
+        {node.runtime, node.shard_maps, node.sender, node.sharded_reader}, request.home_namespace,
+        request.operation_id, GetDeadline(request.timeout)));
     co_return true;
   };
   co_return (co_await RunUntilClosed(claim())).status();
@@ -475,21 +452,18 @@ Task<Result<T>> NodeCore::RunUntilClosed(Task<Result<T>> task) {
   co_return MakeError(StatusCode::kUnavailable, "the node is closed");
 }
 
-Task<Result<Outcome>> NodeCore::Submit(EncodedTransaction transaction,
-                                       std::optional<OperationId> given_id, TimePoint deadline) {
+Task<Result<Outcome>> NodeCore::RunSubmission(Task<Result<Outcome>> submission,
+                                              const OperationId& id, const std::string& home) {
   Runtime& runtime = components_->runtime;
   if (components_->options.mode == NodeMode::kReadOnly) {
     co_return MakeError(StatusCode::kPermissionDenied, "the node is read-only");
   }
-  OperationId id = given_id ? *given_id : CreateOperationId();
-  const std::string home = transaction.home;
   components_->placement.traffic().RecordSubmission();
   Result<Outcome> outcome = MakeError(StatusCode::kOverloaded, "the node has {} pending operations",
                                       kMaxPendingOperationCount);
   if (components_->pending_operations.size() < kMaxPendingOperationCount) {
     const auto pending_entry = components_->pending_operations.Add(runtime.GetTime());
-    outcome = co_await RunUntilClosed(
-        components_->submitter.Submit(std::move(transaction), id, !given_id, deadline));
+    outcome = co_await RunUntilClosed(std::move(submission));
   }
   // The error of a stopped process replaces any result, even that of a stored operation.
   if (IsTransient(outcome.code()) || outcome.code() == StatusCode::kCorrupt ||
@@ -506,25 +480,6 @@ Task<Result<Outcome>> NodeCore::Submit(EncodedTransaction transaction,
     runtime.Count<"node.operations_unresolved">();
   }
   co_return outcome;
-}
-
-Task<Result<Outcome>> NodeCore::PollForOutcome(const OperationRequest& request) {
-  const TimePoint deadline = GetDeadline(request.timeout);
-  const TimePoint query_deadline = std::max(deadline, GetDeadline(kMinLookupTimeout));
-  const std::string id(ViewBytes(request.operation_id.bytes));
-  Backoff backoff(components_->runtime, 20ms);
-  for (std::string home = request.home_namespace;;) {
-    DEED_CO_ASSIGN_OR_RETURN(
-        const pb::Reply reply,
-        co_await components_->sharded_reader.FindOutcome(home, id, query_deadline));
-    DEED_CO_ASSIGN_OR_RETURN(std::optional<std::string> other_home,
-                             FindOtherHome(components_->shard_maps, home, reply));
-    if (other_home) {
-      home = *std::move(other_home);
-    } else if (reply.code() != pb::Reply::NO_RECEIPT || !co_await backoff.Wait(deadline)) {
-      co_return DecodeOutcome(request.operation_id, home, reply);
-    }
-  }
 }
 
 Status NodeCore::CheckWritable(const std::string& namespace_name) const {

@@ -61,7 +61,7 @@ class NodeCore {
   Task<Result<Outcome>> AbortInHome(OperationRequest request);
   // See SubmittedUploads::IsCommitted.
   Task<Result<bool>> IsUploadCommitted(std::weak_ptr<StagedUpload> upload);
-  // See Submitter::ClaimRestoreKey.
+  // See routing/id_claims.h.
   Task<Status> ClaimRestoreKey(OperationRequest request);
   // With `needs_reference`, a version is not found unless it is current, dropped or retained.
   Task<Result<Part>> Resolve(PartRequest request, bool needs_reference = false);
@@ -113,12 +113,10 @@ class NodeCore {
   template <typename T>
   Task<Result<T>> RunUntilClosed(Task<Result<T>> task);
 
-  Task<Result<Outcome>> Submit(EncodedTransaction transaction, std::optional<OperationId> given_id,
-                               TimePoint deadline);
-  Task<Result<Outcome>> PollForOutcome(const OperationRequest& request);
-  // Returns `outcome`, unless it is an abort of an id that may have committed without claims (S48).
-  Task<Result<Outcome>> ConfirmAbort(std::string namespace_name, Outcome outcome,
-                                     TimePoint deadline);
+  Task<Result<Outcome>> SubmitAbort(OperationRequest request, bool is_home);
+  // Admits and counts an operation or an abort. `submission` may change `id` while it runs.
+  Task<Result<Outcome>> RunSubmission(Task<Result<Outcome>> submission, const OperationId& id,
+                                      const std::string& home);
   // Fails unless the namespace is valid and the node may write.
   Status CheckWritable(const std::string& namespace_name) const;
   TimePoint GetDeadline(std::chrono::milliseconds timeout) const;

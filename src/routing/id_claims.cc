@@ -1,10 +1,12 @@
 #include "routing/id_claims.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "base/errors.h"
 #include "base/names.h"
-#include "catalog/mutated_namespaces.h"
 #include "format/shard_name.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
@@ -12,53 +14,129 @@ namespace {
 // The digests of transactions are odd.
 constexpr uint64_t kRestoreDigest = 2;
 
-pb::Request CreateClaim(const pb::ShardMap& map, const std::string& namespace_name,
-                        const std::string& operation_id, uint64_t digest) {
-  pb::Request claim;
-  claim.set_namespace_name(GetShardName(namespace_name, GetShardOfId(map, operation_id)));
-  claim.set_generation(GetGenerationOfId(map, operation_id));
-  claim.mutable_execute()->set_operation_id(operation_id);
-  claim.mutable_execute()->set_mutation_digest(digest);
-  return claim;
-}
-
 }  // namespace
 
-std::vector<pb::Request> CreateClaims(const ShardMapCache& maps, const std::string& home,
-                                      const pb::Operation& operation,
-                                      const std::set<std::string>& claimed_namespaces) {
-  std::vector<pb::Request> claims;
-  const std::string& id = operation.operation_id();
-  for (const std::string& name : GetMutatedNamespaces(operation)) {
-    const pb::ShardMap& map = maps.Get(name);
-    if (claimed_namespaces.contains(name) ||
-        (name == home && GetShardOfId(map, id) == GetHomeShard(map, home, operation))) {
-      continue;
-    }
-    pb::Operation& claim =
-        *claims.emplace_back(CreateClaim(map, name, id, operation.mutation_digest()))
-             .mutable_execute();
-    if (name != home) {
-      claim.mutable_claim()->set_home_namespace(home);
-    }
-    if (operation.has_min_try_time_ms()) {
-      claim.set_min_try_time_ms(operation.min_try_time_ms());
-    }
-  }
-  return claims;
+bool IdClaims::AreComplete() const {
+  return std::ranges::all_of(namespace_names_,
+                             [this](const auto& name) { return IsComplete(name); });
 }
 
-pb::Request CreateRestoreClaim(const ShardMapCache& maps, const std::string& namespace_name,
-                               const OperationId& id) {
-  pb::Request claim = CreateClaim(maps.Get(namespace_name), namespace_name,
-                                  std::string(ViewBytes(id.bytes)), kRestoreDigest);
-  claim.mutable_execute()->mutable_claim();
+Task<Result<std::optional<IdClaims::Denial>>> IdClaims::Acquire(TimePoint deadline) {
+  denial_.reset();
+  auto next_name = namespace_names_.begin();
+  const size_t count = namespace_names_.size();
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, count, count, [&](size_t /*index*/) {
+    return AcquireInNamespace(*next_name++, deadline);
+  }));
+  if (!denial_ && !AreComplete()) {
+    co_return MakeError(StatusCode::kUnavailable, "the shards of a namespace have changed");
+  }
+  co_return denial_;
+}
+
+Task<Result<pb::Reply>> IdClaims::AnswerDeniedOperation(Denial denial, TimePoint deadline) {
+  const pb::Receipt& other = denial.reply.receipt();
+  if (other.refusal() == pb::Receipt::ABORTED && other.mutation_digest() == 0) {
+    co_return co_await sender_.AbortInAllHomes(home_, operation_, deadline);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(
+      pb::Reply reply, co_await reader_.FindOutcome(home_, operation_.operation_id(), deadline));
+  const pb::Receipt& receipt = reply.receipt();
+  if (other.has_slot()) {
+    // A version before 0.4 may have executed the operation without claims. An ABORTED receipt with
+    // its digest is only its claim in the home.
+    const bool is_executed = receipt.has_slot() && receipt.refusal() != pb::Receipt::ABORTED &&
+                             receipt.mutation_digest() == operation_.mutation_digest();
+    co_return is_executed ? reply : denial.reply;
+  }
+  if (receipt.has_slot()) {
+    co_return reply;
+  }
+  if (denial.reply.code() == pb::Reply::OK) {  // A live part has the id, whose receipt has expired.
+    const OperationId id{CopyBytes<16>(other.operation_id())};
+    denial.reply.set_code(pb::Reply::BELOW_HORIZON);
+    denial.reply.set_horizon_ms(id.GetTimestampMs() + 1);
+    denial.reply.mutable_receipt()->clear_bound_names();
+  }
+  co_return denial.reply;
+}
+
+IdClaims::Key IdClaims::GetKey(const std::string& namespace_name) const {
+  return {namespace_name, GetGenerationOfId(maps_.Get(namespace_name), operation_.operation_id())};
+}
+
+bool IdClaims::IsHomeShard(const std::string& namespace_name, uint32_t shard_number) const {
+  return namespace_name == home_ &&
+         shard_number == GetHomeShard(maps_.Get(home_), home_, operation_);
+}
+
+uint32_t IdClaims::GetClaimShard(const std::string& namespace_name) const {
+  return GetShardOfId(maps_.Get(namespace_name), operation_.operation_id());
+}
+
+bool IdClaims::IsComplete(const std::string& namespace_name) const {
+  return IsHomeShard(namespace_name, GetClaimShard(namespace_name)) ||
+         granted_keys_.contains(GetKey(namespace_name));
+}
+
+Task<Status> IdClaims::AcquireInNamespace(const std::string& namespace_name, TimePoint deadline) {
+  if (IsComplete(namespace_name)) {
+    co_return Status();
+  }
+  const Key key = GetKey(namespace_name);
+  pb::Request claim = CreateClaim(namespace_name, GetClaimShard(namespace_name));
+  if (namespace_name != home_) {
+    claim.mutable_execute()->mutable_claim()->set_home_namespace(home_);
+  }
+  runtime_.Count<"node.id_claims">();
+  DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await sender_.SendAbort(std::move(claim), deadline));
+  if (IsGranted(reply)) {
+    granted_keys_.insert(key);
+  } else if (reply.code() != pb::Reply::WRONG_SHARD) {
+    denial_.emplace(namespace_name, std::move(reply));
+  }
+  co_return Status();
+}
+
+pb::Request IdClaims::CreateClaim(const std::string& namespace_name, uint32_t shard_number) const {
+  pb::Request claim;
+  claim.set_namespace_name(GetShardName(namespace_name, shard_number));
+  claim.set_generation(GetKey(namespace_name).second);
+  claim.mutable_execute()->set_operation_id(operation_.operation_id());
+  claim.mutable_execute()->set_mutation_digest(operation_.mutation_digest());
+  if (operation_.has_min_try_time_ms()) {
+    claim.mutable_execute()->set_min_try_time_ms(operation_.min_try_time_ms());
+  }
   return claim;
 }
 
-bool IsClaimGranted(const pb::Request& claim, const pb::Reply& reply) {
+// The receipt may be that of an earlier try.
+bool IdClaims::IsGranted(const pb::Reply& reply) const {
   return reply.code() == pb::Reply::OK &&
-         reply.receipt().mutation_digest() == claim.execute().mutation_digest();
+         reply.receipt().mutation_digest() == operation_.mutation_digest();
+}
+
+Task<Status> ClaimRestoreKey(IdClaims::Dependencies dependencies, std::string namespace_name,
+                             OperationId id, TimePoint deadline) {
+  pb::Operation operation;
+  operation.set_operation_id(std::string(ViewBytes(id.bytes)));
+  operation.set_mutation_digest(kRestoreDigest);
+  const std::string no_home;
+  IdClaims claims(dependencies, no_home, operation, {namespace_name});
+  Backoff backoff(dependencies.runtime, 1ms, 200ms);
+  Result<std::optional<IdClaims::Denial>> result = co_await claims.Acquire(deadline);
+  while (IsTransient(result.code()) && co_await backoff.Wait(deadline)) {
+    result = co_await claims.Acquire(deadline);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const std::optional<IdClaims::Denial> denial, std::move(result));
+  // Below the horizon, an abort is unresolved (S14), so a caller's slow clock needs no claim.
+  if (!denial || !denial->reply.receipt().has_slot()) {
+    co_return Status();
+  }
+  co_return MakeError(
+      StatusCode::kOperationIdReused,
+      "the key {} of the restore is aborted in namespace {}, or is the id of an operation",
+      id.ToString(), QuoteText(namespace_name));
 }
 
 Result<std::optional<std::string>> FindOtherHome(const ShardMapCache& maps,
@@ -80,9 +158,7 @@ Result<std::optional<std::string>> FindOtherHome(const ShardMapCache& maps,
       !home.empty() && home < namespace_name) {
     return std::optional(home);
   }
-  const pb::ShardMap& map = maps.Get(namespace_name);
-  if (!receipt.has_claim() &&
-      GetShardNumbers(map, GetGenerationOfId(map, receipt.operation_id())).size() > 1) {
+  if (!receipt.has_claim() && HasSeveralHomes(maps.Get(namespace_name), receipt.operation_id())) {
     return std::optional<std::string>();  // The claim of an operation that all shards have aborted.
   }
   // A leader of version 0.3.0 has stored only the digest. The caller may be unable to read

@@ -1,29 +1,80 @@
 // The claims of an operation id (S48). A claim is an abort with the digest of the operation, in a
-// shard that is not its home shard. See journal/bugs/known_9_reused_id_commits_twice.md.
+// shard that is not its home shard. See journal/operation-ids.md.
 #pragma once
 
 #include <optional>
 #include <set>
 #include <string>
-#include <vector>
+#include <utility>
 
-#include "deed/status.h"
-#include "sharding/shard_map_cache.h"
+#include "routing/operation_sender.h"
+#include "routing/sharded_reader.h"
 
 namespace deed {
 
-// Returns the claims that must be in effect before `operation` is sent to its home shard by the
-// current `maps`, apart from those in `claimed_namespaces`.
-std::vector<pb::Request> CreateClaims(const ShardMapCache& maps, const std::string& home,
-                                      const pb::Operation& operation,
-                                      const std::set<std::string>& claimed_namespaces);
+// The claims of one id, across the tries of one call.
+class IdClaims {
+ public:
+  struct Dependencies {
+    Runtime& runtime;
+    const ShardMapCache& maps;
+    OperationSender& sender;
+    ShardedReader& reader;
+  };
 
-// Returns the claim for the key of a restore that reads or writes `namespace_name`.
-pb::Request CreateRestoreClaim(const ShardMapCache& maps, const std::string& namespace_name,
-                               const OperationId& id);
+  // The reply of a shard in which the id is aborted, is used otherwise, or is below the horizon.
+  struct Denial {
+    std::string namespace_name;
+    pb::Reply reply;
+  };
 
-// Returns true if `reply` has the receipt of `claim`, or of an earlier try of it.
-bool IsClaimGranted(const pb::Request& claim, const pb::Reply& reply);
+  // `home` and `operation` must outlive this object.
+  IdClaims(const Dependencies& dependencies, const std::string& home,
+           const pb::Operation& operation, std::set<std::string> namespace_names)
+      : runtime_(dependencies.runtime),
+        maps_(dependencies.maps),
+        sender_(dependencies.sender),
+        reader_(dependencies.reader),
+        home_(home),
+        operation_(operation),
+        namespace_names_(std::move(namespace_names)) {}
+
+  // Returns true if the operation may be sent to its home shard by the current maps.
+  bool AreComplete() const;
+
+  // Returns nullopt if AreComplete has become true. Fails with kUnavailable if a map has changed.
+  Task<Result<std::optional<Denial>>> Acquire(TimePoint deadline);
+
+  // The operation must not be executed, but an earlier try may have an outcome. Returns an OK or
+  // BELOW_HORIZON reply.
+  Task<Result<pb::Reply>> AnswerDeniedOperation(Denial denial, TimePoint deadline);
+
+ private:
+  using Key = std::pair<std::string, uint32_t>;  // A namespace, and the generation of the id there.
+
+  Key GetKey(const std::string& namespace_name) const;
+  bool IsHomeShard(const std::string& namespace_name, uint32_t shard_number) const;
+  uint32_t GetClaimShard(const std::string& namespace_name) const;
+  bool IsComplete(const std::string& namespace_name) const;
+  Task<Status> AcquireInNamespace(const std::string& namespace_name, TimePoint deadline);
+  pb::Request CreateClaim(const std::string& namespace_name, uint32_t shard_number) const;
+  bool IsGranted(const pb::Reply& reply) const;
+
+  Runtime& runtime_;
+  const ShardMapCache& maps_;
+  OperationSender& sender_;
+  ShardedReader& reader_;
+  const std::string& home_;
+  const pb::Operation& operation_;
+  const std::set<std::string> namespace_names_;
+  std::set<Key> granted_keys_;
+  std::optional<Denial> denial_;
+};
+
+// Claims the key of a restore that reads or writes `namespace_name`. Fails with kOperationIdReused
+// if `id` is aborted or is that of an operation.
+Task<Status> ClaimRestoreKey(IdClaims::Dependencies dependencies, std::string namespace_name,
+                             OperationId id, TimePoint deadline);
 
 // `reply` answers a wait or an abort in `namespace_name`. Returns the namespace that has the
 // outcome, if that is another one. Fails with kInvalidArgument if the id has no outcome, or if its

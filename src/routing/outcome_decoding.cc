@@ -1,6 +1,7 @@
 #include "routing/outcome_decoding.h"
 
 #include "base/errors.h"
+#include "base/names.h"
 #include "catalog/version.h"
 #include "log/segment.h"
 
@@ -55,6 +56,12 @@ Outcome DecodeOutcome(const OperationId& id, const std::string& home, const pb::
       receipt.refusal() == pb::Receipt::NONE ? OutcomeKind::kCommitted : OutcomeKind::kRefused;
   outcome.reason = GetReason(receipt.refusal());
   outcome.message = receipt.message();
+  // An abort that precedes its operation cannot tell whether the namespace is the home, or is
+  // mutated at all. Every later call gets the same outcome.
+  if (outcome.reason == Reason::kAborted && !id.IsAligned()) {
+    outcome.home_namespace.clear();
+    outcome.message = "the id is aborted for the operations that mutate the namespace of this call";
+  }
   if (!receipt.operation_id().empty()) {  // It differs from `id` if another try derived it.
     outcome.operation_id = {CopyBytes<16>(receipt.operation_id())};
   }
@@ -80,6 +87,13 @@ Outcome MakeUnresolvedOutcome(const OperationId& id, const std::string& home, co
     outcome.reason = IsTransient(cause.code()) ? Reason::kTimeout : Reason::kStoreError;
   }
   return outcome;
+}
+
+Status MakeOtherHomeError(const OperationId& id, const std::string& namespace_name) {
+  return MakeError(StatusCode::kInvalidArgument,
+                   "operation id {} was created for another home than namespace {}; the home is "
+                   "the least namespace that the operation mutates",
+                   id.ToString(), QuoteText(namespace_name));
 }
 
 }  // namespace deed

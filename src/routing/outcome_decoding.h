@@ -18,4 +18,7 @@ Outcome DecodeOutcome(const OperationId& id, const std::string& home, const pb::
 // Returns the outcome of an operation about which `cause` prevented any proof.
 Outcome MakeUnresolvedOutcome(const OperationId& id, const std::string& home, const Status& cause);
 
+// For an aligned id that does not permit `namespace_name` as its home.
+Status MakeOtherHomeError(const OperationId& id, const std::string& namespace_name);
+
 }  // namespace deed

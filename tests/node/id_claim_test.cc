@@ -7,7 +7,6 @@
 #include "attempt/register.h"
 #include "data/staged_upload.h"
 #include "format/keys.h"
-#include "log/members.h"
 #include "node/node_components.h"
 #include "routing/operation_encoding.h"
 #include "service/restore.h"
@@ -51,22 +50,30 @@ class IdClaimTest : public ::testing::Test {
     return GetNode().Run(GetNode().core().WaitForOperation({namespace_name, id, 1s}));
   }
 
-  // Without `logs_claims`, node "n2" looks like one of version 0.3.0.
-  void RunRoundWithMemberFlag(bool logs_claims) {
-    sim::SimNode& node = GetNode();
-    NodeComponents& components = node.core().components();
-    ASSERT_THAT(Publish(*nodes_[2], "z", fmt::format("{}", logs_claims)), IsCommitted());
-    const auto update = [&](pb::MemberShard& shard) {
-      for (pb::Member& member : *shard.mutable_members()) {
-        member.set_logs_claims(logs_claims || member.server_id() != "n2");
-      }
+  // The pool then looks like one that a version without claims has created.
+  void ClearMinClaimedTimestamp() {
+    const auto update = [](pb::CollectorState& state) {
+      state.clear_min_claimed_timestamp_ms();
       return true;
     };
-    const std::string key =
-        GetMemberShardKey(GetMemberShardIndex("n2", components.settings.member_shard_count()));
-    ASSERT_TRUE(
-        node.Run(UpdateRegister<pb::MemberShard>(components.pool, key, update, kNoDeadline)).ok());
-    ASSERT_TRUE(node.Run(node.core().RunCollector({}, node.runtime().GetTime() + 600s)).ok());
+    sim::SimNode& node = GetNode();
+    ASSERT_TRUE(node.Run(UpdateRegister<pb::CollectorState>(node.pool(), kCollectorStateKey, update,
+                                                            kNoDeadline))
+                    .ok());
+  }
+
+  // Skips the claims and the check of the id, like an earlier version. Requires an unsplit home.
+  void ExecuteInHome(const std::vector<Mutation>& mutations, const OperationId& id) {
+    EncodedTransaction encoded = *EncodeTransaction(mutations);
+    encoded.operation.set_operation_id(std::string(ViewBytes(id.bytes)));
+    Submission submission;
+    submission.request.message.set_namespace_name(encoded.home);
+    *submission.request.message.mutable_execute() = encoded.operation;
+    sim::SimNode& node = GetNode();
+    const Result<pb::Reply> reply = node.Run(
+        node.core().components().sender.SendOnce(submission, node.runtime().GetTime() + 10s));
+    ASSERT_TRUE(reply.ok() && reply->receipt().has_slot());
+    ASSERT_EQ(reply->receipt().refusal(), pb::Receipt::NONE);
   }
 
   // Returns the undo of a drop of "t".
@@ -117,10 +124,11 @@ TEST_F(IdClaimTest, AnAbortInAnyMutatedNamespaceRefusesTheOperation) {
 TEST_F(IdClaimTest, OperationsWithACommonNamespaceCannotShareAnId) {
   sim::SimNode& node = GetNode();
   const Rename rename{"t", "part", "part", "detached"};
-  const OperationId publish_id = Publish(node, "t", "part").operation_id;
+  const OperationId publish_id =
+      Commit(node, {{CreatePut(node, "t", "part")}, CreateId()}).operation_id;
   EXPECT_EQ(node.Run(node.core().Commit({{rename}, publish_id})).code(),
             StatusCode::kOperationIdReused);
-  const OperationId rename_id = Commit(node, {{rename}}).operation_id;
+  const OperationId rename_id = Commit(node, {{rename}, CreateId()}).operation_id;
   EXPECT_EQ(node.Run(node.core().Commit({{CreatePut(node, "t", "other")}, rename_id})).code(),
             StatusCode::kOperationIdReused);
   EXPECT_THAT(Commit(node, {{rename}, rename_id}), IsCommitted());
@@ -130,44 +138,72 @@ TEST_F(IdClaimTest, OperationsWithACommonNamespaceCannotShareAnId) {
 TEST_F(IdClaimTest, ARejectedReuseDoesNotHideAnOutcomeWithoutClaims) {
   sim::SimNode& node = GetNode();
   EXPECT_THAT(Publish(node, "detached", "part"), IsCommitted());
+  EXPECT_THAT(Publish(node, "t", "part"), IsCommitted());
   const Remove remove{"detached", "part"};
   const std::vector<Mutation> mutations{remove, Remove{"t", "part"}};
   // As after a commit by 0.3.0, the home has a receipt for `mutations`, and "t" has no claim.
-  Result<EncodedTransaction> unclaimed = EncodeTransaction({remove});
-  unclaimed->operation.set_mutation_digest(
-      EncodeTransaction(mutations)->operation.mutation_digest());
-  OperationId id = CreateId();
-  ASSERT_THAT(ExpectOutcome(node.Run(node.core().components().submitter.Submit(
-                  *std::move(unclaimed), id, /*may_replace_id=*/false, kNoDeadline))),
-              IsCommitted());
+  const OperationId id = CreateId();
+  ExecuteInHome(mutations, id);
 
   EXPECT_EQ(node.Run(node.core().Commit({{remove, Remove{"t", "other"}}, id})).code(),
             StatusCode::kOperationIdReused);
   EXPECT_THAT(Commit(node, {mutations, id}), IsCommitted());
 }
 
-TEST_F(IdClaimTest, AnAbortIsUnresolvedWhileAVersionWithoutClaimsHasAnOpenLog) {
-  RunRoundWithMemberFlag(/*logs_claims=*/false);
+TEST_F(IdClaimTest, AnAbortBeforeTheClaimsReportsNoHome) {
   const OperationId id = CreateId();
-  EXPECT_EQ(ExpectOutcome(Abort("t", id)).kind, OutcomeKind::kUnresolved);
-  EXPECT_EQ(ExpectOutcome(Wait("t", id)).kind, OutcomeKind::kUnresolved);
-  EXPECT_THAT(Commit(GetNode(), {{Drop{"t"}}, id}), IsRefused(Reason::kAborted));
-  const OperationId committed_id = Publish(GetNode(), "detached", "part").operation_id;
-  EXPECT_THAT(ExpectOutcome(Abort("detached", committed_id)), IsCommitted());
+  for (const Outcome& outcome :
+       {ExpectOutcome(Abort("t", id)), ExpectOutcome(Wait("t", id)),
+        Commit(GetNode(), {{Rename{"t", "part", "part", "detached"}}, id})}) {
+    EXPECT_THAT(outcome, IsRefused(Reason::kAborted));
+    EXPECT_EQ(outcome.home_namespace, "");
+  }
+}
 
-  cluster_.CloseNode(*nodes_[2]);
-  EXPECT_THAT(ExpectOutcome(Abort("t", id)), IsRefused(Reason::kAborted));
-  EXPECT_EQ(Abort("t", committed_id).code(), StatusCode::kInvalidArgument);
+TEST_F(IdClaimTest, AnAlignedIdIsRejectedInAnotherHomeWithoutAWrite) {
+  sim::SimNode& node = GetNode();
+  const OperationId id = Publish(node, "t", "part").operation_id;
+  EXPECT_EQ(node.Run(node.core().Commit({{CreatePut(node, "u", "part")}, id})).code(),
+            StatusCode::kInvalidArgument);
+  EXPECT_EQ(node.Run(node.core().Commit({{Rename{"t", "part", "part", "detached"}}, id})).code(),
+            StatusCode::kInvalidArgument);
+  EXPECT_EQ(Abort("u", id).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(Wait("u", id).code(), StatusCode::kInvalidArgument);
+  EXPECT_THAT(node.Run(node.core().ListNamespaces({}, kNoDeadline))->namespace_names,
+              ElementsAre("t"));
+}
+
+TEST_F(IdClaimTest, AnAlignedIdIsAbortedOnlyInItsHome) {
+  sim::SimNode& node = GetNode();
+  ASSERT_THAT(Publish(node, "t", "part"), IsCommitted());
+  const std::vector<Mutation> rename{Rename{"t", "part", "part", "detached"}};
+  const OperationId aborted_id = AlignOperationId(CreateId(), rename);
+  EXPECT_THAT(ExpectOutcome(Abort("detached", aborted_id)), IsRefused(Reason::kAborted));
+  EXPECT_THAT(Commit(node, {rename, aborted_id}), IsRefused(Reason::kAborted));
+  EXPECT_EQ(ExpectOutcome(Wait("t", aborted_id)).home_namespace, "detached");
+
+  const OperationId id = AlignOperationId(CreateId(), rename);
+  EXPECT_EQ(Abort("t", id).code(), StatusCode::kInvalidArgument);
+  EXPECT_THAT(Commit(node, {rename, id}), IsCommitted());
+  EXPECT_THAT(ExpectOutcome(Abort("t", id)), IsCommitted());
+}
+
+TEST_F(IdClaimTest, AStoredIdThatOnlyLooksAlignedKeepsItsOutcome) {
+  ASSERT_THAT(Publish(GetNode(), "t", "part"), IsCommitted());
+  const OperationId id = CreateId().AlignWith("other", "");
+  ExecuteInHome({Remove{"t", "part"}}, id);
+  EXPECT_THAT(Commit(GetNode(), {{Remove{"t", "part"}}, id}), IsCommitted());
+  EXPECT_THAT(ExpectOutcome(Wait("t", id)), IsCommitted());
+  EXPECT_THAT(ExpectOutcome(Abort("t", id)), IsCommitted());
 }
 
 TEST_F(IdClaimTest, AnAbortDoesNotRefuseACommitOfAVersionWithoutClaims) {
   sim::SimNode& node = GetNode();
-  RunRoundWithMemberFlag(/*logs_claims=*/false);
-  // As after a rename from "t" by 0.3.0, only the home has a receipt.
-  const OperationId id = Publish(node, "detached", "part").operation_id;
-  EXPECT_EQ(ExpectOutcome(Abort("t", id)).kind, OutcomeKind::kUnresolved);
-
-  RunRoundWithMemberFlag(/*logs_claims=*/true);
+  ASSERT_THAT(Publish(node, "t", "part"), IsCommitted());
+  const OperationId id = CreateId();
+  ExecuteInHome({Rename{"t", "part", "part", "detached"}}, id);
+  ClearMinClaimedTimestamp();
+  ASSERT_TRUE(node.Run(node.core().RunCollector({}, node.runtime().GetTime() + 600s)).ok());
   EXPECT_EQ(Abort("t", id).code(), StatusCode::kInvalidArgument);
   EXPECT_EQ(Wait("t", id).code(), StatusCode::kInvalidArgument);
   EXPECT_THAT(ExpectOutcome(Abort("detached", id)), IsCommitted());

@@ -44,6 +44,20 @@ TEST(OperationIdTest, RejectsOtherVersionsVariantsAndLayouts) {
   }
 }
 
+TEST(OperationIdTest, OnlyAnAlignedIdIsBoundToAHome) {
+  const OperationId plain = *OperationId::Parse("0194a0c2-7b1e-7c3d-8e4f-5a6b7c8d9e0f");
+  const OperationId aligned = plain.AlignWith("db.events", "all_1_1_0");
+  EXPECT_EQ(*OperationId::Parse("0194a0c2-7b1e-ac3d-8e4f-5a6bb78e1112"), aligned);
+  EXPECT_EQ(aligned.GetKeyDigest(), std::nullopt);
+  EXPECT_TRUE(aligned.PermitsHome("db.events"));
+  EXPECT_FALSE(aligned.PermitsHome("db.other"));
+  for (const OperationId& id :
+       {OperationId::Create(1, aligned.bytes), OperationId::Derive(1, "key")}) {
+    EXPECT_FALSE(id.IsAligned());
+    EXPECT_TRUE(id.PermitsHome("db.other"));
+  }
+}
+
 TEST(OperationIdTest, SortsByTimestamp) {
   const auto earlier = OperationId::Create(255, CopyBytes<16>(std::string(16, '\xff')));
   EXPECT_LT(earlier, OperationId::Create(256, {}));

@@ -24,15 +24,8 @@ from .mutations import (
     Source,
     Upload,
 )
-from .outcomes import (
-    BoundName,
-    Committed,
-    Evidence,
-    Outcome,
-    Refused,
-    Unresolved,
-    create_operation_id,
-)
+from .operation_ids import create_aligned_id, create_operation_id, create_transaction_id
+from .outcomes import BoundName, Committed, Evidence, Outcome, Refused, Unresolved
 from .parts import CommonPrefix, FileRange, Part, PartInfo
 from .views import RestorableDrop, RestoreReport, View, ViewList
 
@@ -73,5 +66,7 @@ __all__ = [
     "Upload",
     "View",
     "ViewList",
+    "create_aligned_id",
     "create_operation_id",
+    "create_transaction_id",
 ]

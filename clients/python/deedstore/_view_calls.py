@@ -16,7 +16,7 @@ from ._connection import Request, format_path
 from ._failover import Failover, Try
 from ._replies import T
 from .errors import DeedError, UnavailableError
-from .outcomes import create_operation_id
+from .operation_ids import create_operation_id
 from .views import RestorableDrop, RestoreReport, View, ViewList
 
 _RENEWALS_PER_LEASE = 3

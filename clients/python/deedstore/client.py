@@ -24,7 +24,8 @@ from ._view_calls import ViewCalls
 from .changes import ChangePage, request_changes
 from .errors import DeedError, create_error
 from .mutations import Mutation, Upload
-from .outcomes import Outcome, create_operation_id
+from .operation_ids import create_aligned_id, create_transaction_id
+from .outcomes import Outcome
 from .parts import CommonPrefix, FileRange, Part, PartInfo
 
 _MAX_TRY_TIMEOUT_S = 3600
@@ -85,7 +86,7 @@ class Client(ViewCalls):
         operation_id: str | None = None,
     ) -> Outcome:
         """Streams a part and binds its name; by default only if the name is absent."""
-        operation_id = create_operation_id() if operation_id is None else operation_id
+        operation_id = create_aligned_id(namespace, name) if operation_id is None else operation_id
         headers = {"Idempotency-Key": operation_id}
         if if_version is not None:
             headers["If-Match"] = f'"{if_version}"'
@@ -96,8 +97,9 @@ class Client(ViewCalls):
 
     def commit(self, mutations: Iterable[Mutation], *, operation_id: str | None = None) -> Outcome:
         """Applies the mutations in order, all or none. Each try stages their files on its node."""
-        operation_id = create_operation_id() if operation_id is None else operation_id
-        transaction = Transaction(list(mutations), operation_id)
+        mutations = list(mutations)
+        operation_id = create_transaction_id(mutations) if operation_id is None else operation_id
+        transaction = Transaction(mutations, operation_id)
         outcome = self._failover.mutate(
             transaction.run_try,
             operation_id,

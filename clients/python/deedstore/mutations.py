@@ -140,16 +140,26 @@ class Snapshot:
 Mutation = Put | Remove | Require | Rename | Clone | Concatenate | Drop | Snapshot
 
 
+def get_mutated_names(mutation: Mutation) -> list[tuple[str, str]]:
+    """Returns the namespace and the name of the target, and then of a source that is not copied."""
+    names = []
+    if isinstance(mutation, Rename | Clone | Concatenate | Snapshot):
+        names.append(
+            (mutation.to_namespace or mutation.namespace, getattr(mutation, "to_name", ""))
+        )
+    if isinstance(mutation, Drop):
+        names.append((mutation.namespace, mutation.prefix or ""))
+    elif not isinstance(mutation, Clone | Snapshot):
+        names.append((mutation.namespace, getattr(mutation, "name", "")))
+    return names
+
+
 def get_home_namespace(mutations: Sequence[Mutation]) -> str:
     """Returns the namespace that keeps the operation's outcome: the least one that it mutates."""
     if not mutations:
         raise create_error("invalid_argument", "mutations must not be empty")
-    namespaces = []
-    for mutation in mutations:
-        namespaces.append(getattr(mutation, "to_namespace", None) or mutation.namespace)
-        if not isinstance(mutation, Clone | Snapshot):
-            namespaces.append(mutation.namespace)
-    return min(namespaces)  # Code point order equals the byte order of UTF-8.
+    # Code point order equals the byte order of UTF-8.
+    return min(namespace for mutation in mutations for namespace, _ in get_mutated_names(mutation))
 
 
 def get_upload(mutation: Mutation) -> Upload | None:

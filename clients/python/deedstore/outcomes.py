@@ -1,8 +1,5 @@
-"""The three outcomes of a mutation, and operation ids."""
+"""The three outcomes of a mutation."""
 
-import os
-import time
-import uuid
 from dataclasses import dataclass
 from typing import Any, NoReturn
 
@@ -28,7 +25,8 @@ class _Outcome:
     namespace: str
     """The operation's home, which `wait_for_operation` and `abort_operation` take.
 
-    If no reply names the home to such a call, this is the namespace that the call was given.
+    If no reply names the home to such a call, this is the namespace that the call was given. It is
+    empty if a plain id was aborted, because an abort cannot tell whether it has reached the home.
     """
 
     def __bool__(self) -> NoReturn:
@@ -68,18 +66,9 @@ class Unresolved(_Outcome):
 Outcome = Committed | Refused | Unresolved
 
 
-def create_operation_id(timestamp_ms: int | None = None) -> str:
-    """Returns a UUIDv7. Store it before a mutation to find the outcome after a crash."""
-    if timestamp_ms is None:
-        timestamp_ms = time.time_ns() // 1_000_000
-    id_bytes = bytearray(timestamp_ms.to_bytes(6, "big") + os.urandom(10))
-    id_bytes[6] = 0x70 | id_bytes[6] & 0x0F  # The version.
-    id_bytes[8] = 0x80 | id_bytes[8] & 0x3F  # The variant.
-    return str(uuid.UUID(bytes=bytes(id_bytes)))
-
-
 def decode_outcome(body: dict[str, Any], operation_id: str, home_namespace: str) -> Outcome:
-    home_namespace = body.get("namespace") or home_namespace
+    is_aborted = body.get("reason") == "aborted"
+    home_namespace = body.get("namespace") or ("" if is_aborted else home_namespace)
     evidence = body.get("evidence")
     evidence = evidence and Evidence(evidence["segment_key"], evidence["attempt_id"])
     if body["outcome"] == "committed":

@@ -69,8 +69,9 @@ deed::Result<deed::OutcomeKind> Table::CommitPart(const std::string& rows,
   if (!upload.ok()) {
     return upload.status();
   }
-  const deed::OperationId id = node_.CreateOperationId();
-  deed::Transaction transaction{{deed::Put{name_, id.ToString(), *upload}}, id};
+  const std::string part_name = node_.CreateOperationId().ToString();
+  deed::Transaction transaction{{deed::Put{name_, part_name, *upload}},
+                                node_.CreateOperationId(name_, part_name)};
   for (const deed::PartInfo& source : sources) {
     transaction.mutations.emplace_back(deed::Remove{name_, source.name, source.version});
   }

@@ -1,0 +1,221 @@
+#include "sim/operation_id_scenario.h"
+
+#include <algorithm>
+#include <deque>
+#include <set>
+
+#include "node/node_components.h"
+#include "runtime/combinators.h"
+#include "sim/cluster/cluster.h"
+#include "sim/random_source.h"
+#include "sim/reporter.h"
+
+namespace deed::sim {
+namespace {
+
+constexpr size_t kIdNodeCount = 3;
+constexpr int kFaultRoundCount = 8;
+constexpr size_t kRecentUseCount = 12;
+
+// An operation that binds its own part name in each of its namespaces.
+struct Use {
+  OperationId id;
+  std::string part_name;
+  std::set<std::string> namespace_names;
+  bool is_reported_committed = false;
+  bool is_reported_rejected = false;  // Refused, or an error.
+};
+
+// The final outcome of a wait or an abort.
+struct Lookup {
+  OperationId id;
+  std::string namespace_name;
+  Outcome outcome;
+};
+
+class OperationIdScenario {
+ public:
+  OperationIdScenario(uint64_t seed, bool is_tracing)
+      : random_(SeededRandom(~seed, 0)),
+        cluster_({.latency = kS3Latency, .seed = seed}),
+        reporter_(cluster_.scheduler(), is_tracing) {
+    NodeConfig& config = cluster_.default_config();
+    config.options.collector.is_enabled = false;
+    config.options.pool_settings.member_shard_count = 1;
+    config.options.max_shard_count = random_.DrawOneOf({2, 3, 5});
+    config.options.split_load = random_.DrawOneOf({1, 4, 16});
+    config.options.join_delay = random_.DrawMilliseconds(200ms, 20s);
+    config.tuning.sharding.max_shards_per_server = 4;
+    config.tuning.sharding.min_split_interval = config.tuning.sharding.load_interval;
+    cluster_.network().SetOptions({.delay_probability = random_.DrawOneOf({0.0, 0.2}),
+                                   .max_delay = 5s,
+                                   .min_delayed_bytes = kContent.size()});
+  }
+
+  SeedResult Run() {
+    for (size_t index = 0; index < kIdNodeCount; ++index) {
+      nodes_.push_back(&cluster_.StartNode(fmt::format("n{}", index)));
+    }
+    for (int round = 0; round < kFaultRoundCount; ++round) {
+      RunCalls(random_.DrawDuration(300ms, 2s));
+      DisturbNode(random_.DrawElement(nodes_));
+    }
+    cluster_.network().SetOptions({});
+    cluster_.scheduler().RunFor(40s);
+    CheckAnswers(ListCommittedUses());
+    return {.violations = reporter_.violations(), .counters = cluster_.GetCounters()};
+  }
+
+ private:
+  // Only messages with a part are delayed, so an operation arrives long after its claim.
+  inline static const std::string kContent = std::string(1000, 'x');
+
+  void RunCalls(Duration duration) {
+    const TimePoint end_time = cluster_.scheduler().GetTime() + duration;
+    while (cluster_.scheduler().GetTime() < end_time) {
+      StartCall(*random_.DrawElement(nodes_));
+      cluster_.scheduler().RunFor(random_.DrawDuration(5ms, 150ms));
+    }
+  }
+
+  void StartCall(SimNode& node) {
+    if (uses_.empty() || random_.DrawBool(0.4)) {
+      Use& use = AddUse(node.core().CreateOperationId());
+      if (random_.DrawBool(0.2)) {
+        use.id = use.id.AlignWith(*use.namespace_names.begin(),
+                                  random_.DrawBool(0.7) ? use.part_name : "");
+      }
+      return node.tasks().Spawn(Submit(node, use));
+    }
+    Use& recent =
+        uses_[uses_.size() - random_.DrawInteger(1, std::min(uses_.size(), kRecentUseCount))];
+    if (random_.DrawBool(0.15)) {
+      return node.tasks().Spawn(LookUp(node, recent.id, random_.DrawBool(0.8) ? "t" : "a"));
+    }
+    node.tasks().Spawn(Submit(node, random_.DrawBool(0.6) ? AddUse(recent.id) : recent));
+  }
+
+  Use& AddUse(OperationId id) {
+    return uses_.emplace_back(
+        id, fmt::format("part{}", uses_.size()),
+        random_.DrawOneOf<std::set<std::string>>({{"t"}, {"t"}, {"t"}, {"t"}, {"a"}, {"a", "t"}}));
+  }
+
+  // The node still answers its peers for a while, but none of its records takes effect.
+  void DisturbNode(SimNode*& node) {
+    const std::string server_id = node->address();
+    reporter_.Trace("{} cannot write", server_id);
+    cluster_.server().SetFaults(
+        {{.methods = {StoreMethod::kPut}, .client = server_id, .error_before_apply = 1}});
+    RunCalls(random_.DrawDuration(100ms, 3s));
+    const bool crashes = random_.DrawBool(0.7);
+    if (crashes) {
+      reporter_.Trace("{} crashes", server_id);
+      cluster_.CrashNode(*node);
+    }
+    cluster_.server().SetFaults({});
+    if (crashes) {
+      node = &cluster_.StartNode(server_id);
+    }
+    if (random_.DrawBool(0.4)) {
+      RunCalls(random_.DrawDuration(100ms, 1s));
+      ReleaseShards(*random_.DrawElement(nodes_));
+    }
+  }
+
+  void ReleaseShards(SimNode& node) {
+    reporter_.Trace("{} releases its shards", node.address());
+    if (const SessionPointer session = node.core().components().own_log.GetSession()) {
+      const auto shards = session->shards();
+      for (const auto& [id, shard] : shards) {
+        node.tasks().Spawn(ReleaseShard(session, shard, node.runtime().GetTime() + 10s));
+      }
+    }
+  }
+
+  static Task<> ReleaseShard(SessionPointer session, ShardLeaderPointer shard, TimePoint deadline) {
+    std::ignore = co_await session->Release(shard, deadline, "");
+  }
+
+  Task<> Submit(SimNode& node, Use& use) {
+    const Upload upload = *co_await node.StageFiles({{"data", kContent}});
+    Transaction transaction{.operation_id = use.id, .timeout = 10s};
+    for (const std::string& name : use.namespace_names) {
+      transaction.mutations.emplace_back(Put{name, use.part_name, upload});
+    }
+    const Result<Outcome> outcome = co_await node.core().Commit(std::move(transaction));
+    reporter_.Trace("{} {} {}: {}", node.address(), use.id.ToString(), use.part_name,
+                    outcome.ok() ? GetOutcomeName(outcome->kind) : outcome.status().message());
+    use.is_reported_committed |= outcome.ok() && outcome->kind == OutcomeKind::kCommitted;
+    use.is_reported_rejected |= !outcome.ok() || outcome->kind == OutcomeKind::kRefused;
+  }
+
+  Task<> LookUp(SimNode& node, OperationId id, std::string namespace_name) {
+    const OperationRequest request{namespace_name, id, 3s};
+    const Result<Outcome> outcome =
+        co_await (random_.DrawBool(0.5) ? node.core().AbortOperation(request)
+                                        : node.core().WaitForOperation(request));
+    if (outcome.ok() && outcome->kind != OutcomeKind::kUnresolved) {
+      reporter_.Trace("{} {} in {}: {}", node.address(), id.ToString(), namespace_name,
+                      GetOutcomeName(outcome->kind));
+      lookups_.emplace_back(id, std::move(namespace_name), *outcome);
+    }
+  }
+
+  // By id and namespace. Checks that each has one use.
+  using UseMap = std::map<std::pair<OperationId, std::string>, std::string>;
+  UseMap ListCommittedUses() {
+    UseMap part_names;
+    SimNode& node = *nodes_.front();
+    for (const char* namespace_name : {"a", "t"}) {
+      const Result<PartPage> page = node.Run(
+          node.core().ListParts(namespace_name, {.limit = 10'000}, node.runtime().GetTime() + 60s));
+      reporter_.Check(page.ok(), "the final listing failed: {}", page.status().message());
+      for (const PartInfo& part : page.ok() ? page->parts : std::vector<PartInfo>()) {
+        const auto [entry, is_new] =
+            part_names.try_emplace({part.operation_id, namespace_name}, part.name);
+        reporter_.Check(is_new, "S48: operation id {} has committed both {} and {} in {}",
+                        part.operation_id.ToString(), entry->second, part.name, namespace_name);
+      }
+    }
+    return part_names;
+  }
+
+  void CheckAnswers(const UseMap& part_names) {
+    for (const Use& use : uses_) {
+      const std::string& home = *use.namespace_names.begin();
+      const auto entry = part_names.find({use.id, home});
+      const bool is_committed = entry != part_names.end() && entry->second == use.part_name;
+      reporter_.Check(is_committed ? !use.is_reported_rejected : !use.is_reported_committed,
+                      "promise 3: {} is {}, against an answer to operation {}", use.part_name,
+                      is_committed ? "bound" : "absent", use.id.ToString());
+      reporter_.Check(!is_committed || use.id.PermitsHome(home),
+                      "S111: the aligned id {} has committed in another home", use.id.ToString());
+    }
+    for (const auto& [id, namespace_name, outcome] : lookups_) {
+      const bool is_refused = outcome.kind == OutcomeKind::kRefused;
+      reporter_.Check(!is_refused || !part_names.contains({id, namespace_name}),
+                      "promise 3: operation {} has committed in {}, where it was reported refused",
+                      id.ToString(), namespace_name);
+      const std::string& home = outcome.home_namespace;
+      reporter_.Check(id.IsAligned() ? id.PermitsHome(home) : home.empty() == is_refused,
+                      "S111: operation {} was reported {} with home \"{}\"", id.ToString(),
+                      GetOutcomeName(outcome.kind), home);
+    }
+  }
+
+  RandomSource random_;
+  std::deque<Use> uses_;
+  std::vector<Lookup> lookups_;
+  Cluster cluster_;
+  Reporter reporter_;
+  std::vector<SimNode*> nodes_;
+};
+
+}  // namespace
+
+SeedResult RunOperationIdScenario(uint64_t seed, bool is_tracing) {
+  return OperationIdScenario(seed, is_tracing).Run();
+}
+
+}  // namespace deed::sim

@@ -1,0 +1,13 @@
+// A scenario in which callers reuse, retry and abort ids in split namespaces, while leaders lose
+// their unproven records (S48, S109-S111).
+#pragma once
+
+#include <cstdint>
+
+#include "sim/simulation.h"
+
+namespace deed::sim {
+
+SeedResult RunOperationIdScenario(uint64_t seed, bool is_tracing);
+
+}  // namespace deed::sim
