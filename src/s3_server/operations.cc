@@ -131,7 +131,9 @@ std::vector<Operation> ListObjectOperations() {
                      "response-content-encoding", "response-content-language",
                      "response-content-type", "response-expires"},
       .honored_headers = {"range", "if-match", "if-modified-since", "if-none-match", "if-range",
-                          "if-unmodified-since", "x-amz-checksum-mode"}};
+                          "if-unmodified-since"},
+      // Only the header returns checksums, not the parameter of a presigned URL.
+      .harmless_headers = {"x-amz-checksum-mode"}};
   Operation head_object = get_object;
   head_object.name = "HeadObject";
   head_object.method = "HEAD";
