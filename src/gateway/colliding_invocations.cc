@@ -160,6 +160,14 @@ Task<Result<std::optional<Outcome>>> PoolClient::CommitWithSharedId(
   if (outcome.reason == Reason::kUploadLost) {
     co_return MakeRetryError();
   }
+  if (outcome.kind == OutcomeKind::kRefused && HasCondition(request.mutations)) {
+    // The refusal may have preceded the condition on the reuse marker. A try that has bound that
+    // marker can still be executed, so the refusal is no final answer yet.
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_reused, co_await request.reuse_marker.IsBound());
+    if (is_reused) {
+      co_return std::optional<Outcome>();
+    }
+  }
   // A commit without evidence is proven by live parts, which have no digest.
   const bool is_executed =
       outcome.evidence && outcome.reason != Reason::kAborted && !request.IsRefusedByMarker(outcome);

@@ -79,7 +79,7 @@ TEST_F(AbandonedTryTest, ASentOperationIsAbortedWhenItsClientGets503) {
 
 TEST_F(AbandonedTryTest, AnOperationIsNotSentAgainAfterItsClientHasLeft) {
   const auto caller = std::make_shared<UnnoticedCaller>();
-  cluster_.network().SetAllLinks(gateway_.node().address(), sim::LinkState::kDropping);
+  cluster_.network().SetAllLinks(gateway_.node().address(), sim::LinkState::kRefusing);
   const auto result = StartTry(caller, 1min);
   gateway_.node().runtime().Pause();
   cluster_.network().RestoreLinks();

@@ -20,8 +20,9 @@ constexpr uint64_t kClockSkewMs = uint64_t{14} * 60'000;
 // Two tries of a call, each at its own gateway, after an identical call with the same id.
 class CollidingCalls {
  public:
-  // The third gateway leads the bucket.
-  explicit CollidingCalls(size_t marker_leader_index = 2) {
+  // The third gateway leads the bucket. With `requires_absence`, the earlier call is refused.
+  explicit CollidingCalls(size_t marker_leader_index = 2, bool requires_absence = false)
+      : requires_absence_(requires_absence) {
     cluster_.default_config().options.pool_settings.receipt_retention = kRetention;
     for (const char* server_id : {"first", "second", "leader"}) {
       gateways_.push_back(std::make_unique<sim::SimGateway>(cluster_.StartNode(server_id)));
@@ -30,6 +31,9 @@ class CollidingCalls {
     EXPECT_TRUE(
         marker_leader.Run(marker_leader.Publish({"bucket/s3-writes", "other", {}}, {})).ok());
     EXPECT_TRUE(GetLeader().Run(GetLeader().Publish({"bucket", "other", {}}, {})).ok());
+    if (requires_absence) {
+      PutObject("other");
+    }
     const uint64_t time_ms = sim::SimRuntime::kStartWallTimeMs - kClockSkewMs;
     EXPECT_TRUE(
         GetLeader().Run(gateways_.back()->WriteObject(CreateTry(1, time_ms), kTimeout)).ok());
@@ -68,6 +72,11 @@ class CollidingCalls {
     return std::ranges::any_of(results_, [](const auto& result) { return result && result->ok(); });
   }
 
+  bool HasOutcome(size_t index, OutcomeKind kind) const {
+    const auto& result = results_.at(index);
+    return result && result->ok() && (*result)->kind == kind;
+  }
+
   void WaitForReceiptExpiry() {
     const OperationRequest request{"bucket", OperationId::Create(0, {}), kTimeout};
     EXPECT_EQ(GetLeader().Run(GetLeader().core().WaitForOperation(request))->reason,
@@ -86,10 +95,11 @@ class CollidingCalls {
  private:
   sim::SimNode& GetLeader() { return gateways_.back()->node(); }
 
-  static sim::WriteTry CreateTry(uint32_t try_number, uint64_t signing_time_ms) {
+  sim::WriteTry CreateTry(uint32_t try_number, uint64_t signing_time_ms) const {
     return {.bucket = "bucket",
             .key = "key",
             .content = "equal",
+            .requires_absence = requires_absence_,
             .invocation = Invocation{.key = "shared",
                                      .signing_time_ms = signing_time_ms,
                                      .try_number = try_number,
@@ -102,6 +112,7 @@ class CollidingCalls {
         co_await gateways_[index]->WriteObject(CreateTry(try_number, time_ms), kTimeout);
   }
 
+  const bool requires_absence_;
   sim::Cluster cluster_;
   std::array<std::optional<Result<Outcome>>, 2> results_;
   std::vector<std::unique_ptr<sim::SimGateway>> gateways_;
@@ -148,6 +159,35 @@ TEST_P(CollidingInvocationTest, APausedTryDoesNotExecuteAfterItsCallWasAcknowled
       EXPECT_EQ(calls.GetObject(), "later");
     }
   }
+}
+
+// A client that has sent a retry no longer reads the answers to its earlier tries.
+class RefusedInvocationTest : public CollidingInvocationTest {};
+
+INSTANTIATE_TEST_SUITE_P(Tries, RefusedInvocationTest,
+                         testing::Values(std::tuple(1, 1), std::tuple(2, 1), std::tuple(2, 2)));
+
+TEST_P(RefusedInvocationTest, APausedCreateDoesNotExecuteAfterItsCallWasRefused) {
+  const auto [first_number, second_number] = GetParam();
+  int refusal_count = 0;
+  for (const auto first_delay : {5ms, 50ms, 100ms}) {
+    for (auto second_delay = 100ms; second_delay <= 500ms; second_delay += 50ms) {
+      SCOPED_TRACE(
+          fmt::format("pauses after {} and {} ms", first_delay.count(), second_delay.count()));
+      CollidingCalls calls(/*marker_leader_index=*/2, /*requires_absence=*/true);
+      calls.StartTry(0, first_number, first_delay);
+      calls.StartTry(1, second_number, second_delay);
+      calls.WaitForReceiptExpiry();
+      calls.FinishTry(0);
+      if (calls.HasOutcome(0, OutcomeKind::kRefused)) {
+        ++refusal_count;
+        calls.PutObject("");  // Deletes it.
+        calls.FinishTry(1);
+        EXPECT_FALSE(calls.HasOutcome(1, OutcomeKind::kCommitted));
+      }
+    }
+  }
+  EXPECT_GT(refusal_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Tries, CollidingInvocationTest,
