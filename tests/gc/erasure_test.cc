@@ -367,7 +367,7 @@ TEST_F(ErasureTest, FinishesWhileAPartOfAnOldPackIsCloned) {
 }
 
 TEST_F(ErasureTest, PauseStopsTheRepackOfUnconfirmedObjects) {
-  sim::SimNode& node = StartErasureBesideFullPack().first;
+  const auto [node, report] = StartErasureBesideFullPack();
   sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kTransient);
   TimePoint rename_time = GetDeadline(1s);
   for (int index = 0; ReadIndex().root->erasure().unconfirmed().objects().empty();) {
@@ -378,10 +378,16 @@ TEST_F(ErasureTest, PauseStopsTheRepackOfUnconfirmedObjects) {
       rename_time += 1s;
     }
   }
-  // The leader of the pack reads the index only after the pause.
+  // The leader of the pack reads that list once it sees the next round, which the delay prevents.
   node.store().SetInterceptor([](const sim::StoreEvent&) { return Duration(400ms); });
   EditState(admin, [](pb::CollectorState& state) { state.set_is_paused(true); });
   node.store().SetInterceptor(nullptr);
+  ASSERT_FALSE(node.Run(report.Take()).ok());
+  // An erasure that was killed just before the pause leaves this state.
+  EditState(admin, [](pb::CollectorState& state) {
+    state.set_announced_round(state.committed_round() + 1);
+    state.set_erase_until_clock_ms(UINT64_MAX);
+  });
   const auto relocated_count = GetCounter("repack.relocated_parts");
   RunFor(30s);
   EXPECT_EQ(GetCounter("repack.relocated_parts"), relocated_count);

@@ -34,7 +34,7 @@ with Deployment() as deployment, ThreadPoolExecutor(8) as executor:
     removed_indexes = [index for index in range(200) if index % 5 != 0]
     for index in removed_indexes:
         send_request(node["url"], "DELETE", f"/v1/namespaces/table/parts/part_{index}")
-    run_successfully("backup", "--to", "s3://deed/backup")
+    run_successfully("backup", "--to", "s3://deed/backup", "--undo-period", "0")
     run_successfully(
         "gc", "erase" if "--control" in sys.argv else "run", "--retention", "0", prefix="backup"
     )
