@@ -1,6 +1,6 @@
 # A catalog of sorted runs in the store
 
-This is a design. Only its model, `model/catalog_runs.pml`, exists. Figures for 0.4.0 are measured, and all others are calculated.
+This is a design. Only its models, `model/catalog_runs.pml` and `model/catalog_edits.pml`, exist. Figures for 0.4.0 are measured, and all others are calculated.
 
 ## Problem
 
@@ -44,14 +44,14 @@ A publish of a new name and a merge of recent parts must need no store read. A c
 | *Tiers*, newest first. A tier is a sequence of *runs* with disjoint key ranges. | Spans of packs | 16 MiB for each run, or one entry |
 | Blocks, indexes and filters | One cache for the node, keyed by span | A share of the node's memory |
 
-All entries of a shard are in one key space. Each has the hash of its part's shard key, which decides its shard.
+All entries of a shard are in one key space. Each contains its part's name, and the hash of that name's shard key decides its shard. The hash is computed, never stored.
 
 | Key | Value | Replaces |
 |---|---|---|
 | `n` name | The bound or dropped part | `PartTable` |
 | `t` name, position of the removal | A retained part (S65) | The internal parts `t` |
-| `u` object id, name, version index, span index | Offset, size and write time. Chunks have no such entry. | `LocationTable` |
-| `e` expiry time, name | Nothing | New, for `ttl_ms` |
+| `u` object id, name, version index, span index | Offset, size, write time, and the position of the removal if the part is retained. Chunks have no such entry. | `LocationTable` |
+| `e` expiry time, name | Nothing | New, for `ttl_ms`. Only `n` entries have one, and the expiry skips dropped parts. |
 
 A record changes the `u` and `e` entries implicitly, since it has the parts that it adds and removes. Applying a record reads no run.
 
@@ -89,24 +89,28 @@ above, and the collector's adds counts. Receipts and the collector write that fo
 - **R2, a flush is logged twice.** One record freezes the recent entries, and a later one replaces exactly those by a tier. A removal
   of a frozen entry leaves a tombstone. Otherwise the flush brings a removed part back.
 - **R3, a compaction replaces adjacent tiers within one key range.** Its record applies only in the term and the generation in which it read them.
-  Otherwise it restores names that a split has moved away.
+  Otherwise it restores names that a split has moved away. A shard's runs and entries do not change while it has the lock *or the intent* of a split, a join or a
+  namespace's rename, except by that transaction's own flush. So span moves, purges and expiries wait too.
 - **R4, a lookup counts only for the list that it searched.** Planning is synchronous, on the current list and the blocks that the operation has pinned. If it lacks
   a block, it reads it and plans again. Otherwise a name that was bound and flushed meanwhile gets a second owner.
 - **R5, a missing run proves nothing.** A reader loads the state again, and fails with `corrupt` if that still lists the run. Skipping it would hide
   a part or show a removed one. So safety does not depend on the retention period.
 - **R6, a listing has a hash range, which only shrinks.** A split or a join flushes its sources under its locks, and its intents list the runs for
   their new shards. They are references, like staged parts (S40, S17(d)). A join keeps each source's range, also for two listings of one run, because each source has compacted its own tombstones.
-  Drops get the same range. The references to file data need no record: whichever shard removes a part releases them.
+  Every inherited tier gets a new id. New shards inherit the drops, each with the same range. The references to file data need no record: whichever shard removes a part releases them.
 - **R7, views follow the names.** New shards inherit the views and the retained parts, and issue version indexes above all their sources. A view keeps the position of each shard of its generation, and a
   name is compared with that of its former shard. A renewal counts only if all shards of one generation have logged it. A page of an older revision merges
   the current shards with the recent removals of every shard since that generation.
 - **R8, an erasure rewrites runs.** Within one erasure period, or on a request, a shard compacts each entry that shadows another, and rewrites each run whose pack it does not fill or whose hash range has shrunk.
   It cannot know what another shard has removed from a shared run.
 - **R9, a lost run loses its key range.** Older tiers may have parts that the run removed, and whose data is deleted. So a repair that is told to discard it removes that range from
-  all older tiers, binds their readable parts among the lost ones, and rebuilds the collector's index.
+  all older tiers, binds their readable parts among the lost ones, and rebuilds the collector's index. It also discards the patches of that range in newer tiers,
+  clears their other entries' flags, and derives all `u` and `e` entries again.
+- **R10, a span move is a patch.** A patch shadows the next older entry of its key, and has only the changed spans. Merged with an older patch it stays a patch, and with a whole part it becomes one. A lookup continues
+  until it has a whole part, and a removal logs the part with all patches applied. Otherwise it releases the old span twice, and leaks the new one.
 
-The model checks R1 to R8 with two names and two shards, in four searches of 0.6 to 7 million states, and catches 15 mutants. It does not cover drops, relocations, renewals,
-pages of older revisions, key ranges or R9.
+`catalog_runs.pml` checks R1 to R8 with two names and two shards, in four searches of 0.6 to 7 million states, and catches 15 mutants. `catalog_edits.pml` checks R10, drops, and the separate resolutions
+of a split, each alone, and catches 7 mutants. Neither covers `u` entries, renewals, renames, pages of older revisions, key ranges or R9.
 
 **A cost.** In 0.4.0, a running leader replaces a lost checkpoint from its memory. A leader with bounded memory cannot. So a run that has lasted ten minutes gets a second copy
 in another pack, and a younger one is rewritten if the cache still has it. Manifests are a very small share of a pool's bytes.
@@ -134,9 +138,10 @@ The price is two PUTs for each such shard when its node restarts. An unloaded st
 **Splits.** The source flushes once before it locks, so the flush under the lock is small. Writes then wait for about five store writes. If that misses 500 ms, the intent carries the last entries instead.
 
 **Drops.** Dropped parts stay in their runs while the undo view contains them, and are purged after it. Today they are purged at once and retained, which logs each manifest three times.
+Within a drop's prefix and hash range, a cursor skips the oldest tiers as far as their `max_bound_index` is below the drop's position. It then ignores a patch without a part.
 
-**Repacking.** The repacker finds the users of an object in the `u` entries. Its record maps spans: name, version index, span index, old span and new span. It applies
-only to `u` entries that still exist. The resulting `n` entry has only the changed spans, and a merge applies it to the older entry. Until then, a cold resolve reads two blocks at once.
+**Repacking.** The repacker finds the users of an object in the `u` entries. Its record maps spans: name, version index, span index, old span and new span. The leader logs
+only moves whose `u` entries still exist (R4), so applying one is unconditional. It patches the `n` or `t` entry (R10). Until a compaction, a cold resolve reads one more block for each tier with a patch, all at once.
 
 **Format 3.** An old snapshot loads as recent entries, so a table converts by its first flush, and readers need no second path. That one load needs the memory that 0.4.0 needed.
 
@@ -153,6 +158,7 @@ message CatalogRun {
   HashRange hash_range = 6;
   bool is_narrowed = 7;      // The run has entries outside those ranges (R8).
   uint64 oldest_removal_time_ms = 8;  // Of its entries that shadow another (R8).
+  uint64 max_bound_index = 9;         // The greatest position at which one of its parts was bound.
 }
 message CatalogTier { fixed64 id = 1; repeated CatalogRun runs = 2; }
 message CatalogEdit {        // In Change, Intent and SnapshotPiece.
@@ -162,7 +168,8 @@ message CatalogEdit {        // In Change, Intent and SnapshotPiece.
   repeated CatalogTier added = 4;
   fixed64 next_newer_tier_id = 5;  // Of a new tier; 0 if it is the newest.
 }
-message SpanMove { string name = 1; uint64 version_index = 2; uint32 span_index = 3; Span from = 4; Span to = 5; }
+message SpanMove { string name = 1; uint64 version_index = 2; uint32 span_index = 3; Span from = 4; Span to = 5;
+                   uint64 removal_position = 6; }  // Of a retained part; otherwise 0.
 ```
 
 The part count and the bytes of a shard are signed sums in its header. A split gives them to its first shard, so they are exact only for the whole namespace.
@@ -173,7 +180,7 @@ The calls of a database engine fit in as follows.
 |---|---|
 | `sequence` | None: it is the version index, which rises across terms and, by R7, across splits. A transaction in two phases reserves its indexes early, so it locks the shard keys in which it binds parts. |
 | Attributes in listings | The listing blocks |
-| Properties | A versioned header entry in each shard, changed by a transaction that locks all shards. The delimiter is part of the generation. It can change only while there is one shard and no narrowed run, because it changes the hashes. |
+| Properties | A versioned header entry in each shard, changed by a transaction that locks all shards. The delimiter is part of the generation. It can change only while there is one shard, and every listing of a run, every drop and every view has the whole hash range, because it changes the hashes. |
 | `ttl_ms` | A field of the part, and its `e` entry. The leader logs the removal, and measures the time like a view's lease (S66). |
 | Renaming or exchanging namespaces | A transaction like a split, whose new shards are those of the other namespace. Runs do not contain their namespace's name, so no alias is needed, and scopes and receipts stay with the name. Views and undoable drops move with the parts, and the source's header names their new namespace. Feeds and page tokens of both expire. |
 | Deleting a namespace | A drop, and a header flag that refuses writes and hides the name |
@@ -193,3 +200,34 @@ Each step can land alone. Steps 1 to 4 are independent.
 4. Every user of `PartTable` goes through lookups and cursors that can report a missing block (R4): planner, listings, views, purges, followers, fsck and repair.
 5. Flushes, compactions, `u` entries, span moves, erasure and repair, with the simulator's oracles. The simulator sets the flush limit to a few entries.
 6. Splits and joins by reference (R6, R7), and then the renames of namespaces.
+
+## Review
+
+A language model reviewed this design against the documented rules, the promises and the stored messages. It did not trace the C++ code.
+
+| Finding | Change |
+|---|---|
+| A generation changes only at the resolution, and a takeover loses the lock. So R3 let a successor compact a run that its intent removes later. The second release deletes a run that another shard lists. `catalog_runs.pml` hides this, since its takeovers abort every split. | R3 covers locks and intents. Modeled. |
+| A span move neither adds nor removes its key, so it had no defined flag. Without the flag, a tombstone and a patch merge into nothing, and the removed part returns. | R10. Modeled. |
+| A span move depended on `u` entries, although applying a record reads no run. It also could not name a retained part. | The leader checks the entries, and a move has `removal_position`. |
+| A run that a child has rewritten is not narrowed, but keeps half of the hash range after a join. A new delimiter would hide half of its parts, whose names could be bound again. | A new delimiter needs whole ranges, and hashes are not stored. |
+| Two children inherit a tier's id, so after their join an edit could select the wrong tier. | Inherited tiers get new ids. |
+| For the undo period, a listing of a dropped table of 20 million parts would decode 2 GB for an empty page. | `max_bound_index` |
+
+These stay open. Each must be settled before the step that it affects.
+
+- **Versions after an exchange (step 6).** A version is a term, an index and bits of the log's id. Two namespaces of one leader can have equal versions, so an `if_version` from before an exchange could match
+  the other table's part. Tokens could include a salt of the namespace that each rename replaces. Incremental backups must then see it too.
+- **Half the uploads (step 5).** The 23 KB assume one compaction. A million such parts with random names need about four, which makes 43 KB, and at least 49 KB with the second copy. The target is 25.5 KB,
+  and one compaction with a second copy already takes 29 KB. Storing wide file lists once, outside the runs, would meet it, for another GET in a cold resolve.
+- **Reads (step 5).** A cold resolve is one GET only with cached indexes, so a reader without a leader needs two round trips. Filters grow with the parts, so "no store read" and "bounded memory"
+  both hold only up to 400,000 parts for each MB of cache.
+- **The outcome of a drop (step 5)** states the exact count and bytes of its parts. The drop of a prefix would have to read its listing blocks while it holds the lock.
+- **Staged parts (step 5)** have no key here. A snapshot stages a whole table, so its memory is unbounded. It cannot share runs, since each clone needs its own references to file data.
+- **Erasure (steps 5 and 6).** With random names, one removal for each run rewrites a whole table in each period. S35 needs an object's age, and `u` entries are not ordered by it.
+  A log that has stated a request can inherit runs from one that has not, so a source must finish the request before it prepares a split. A shard must also finish R8 before it unloads (S36).
+- **Expiry (step 5).** An unloaded shard has no leader that logs it.
+- **Damage (step 5).** A flush writes one pack for many shards, which has one copy for ten minutes. Its loss costs all of them a key range in all older tiers (R9), which with random names is nearly the whole table.
+  Writing both copies at once avoids that, but exceeds the 3 KB of a publish.
+- **The models.** In `catalog_runs.pml`, a retained part is a global variable, so no search checks that it follows its name, and a view's position is stored for each name, so R7's mapping is assumed.
+  Neither model has the collector's cuts. A split must pin its epoch (S16) before it reads the lists of its sources.

@@ -25,6 +25,7 @@ TIMEOUT_S = 3600
 SCENARIOS: dict[str, list[list[str]]] = {
     "log.pml": [["SCENARIO_LOG"], ["SCENARIO_HANDOVER"], ["SCENARIO_RECEIPT"]],
     "collector.pml": [[], ["OBJECT_COUNT=2", "MAX_ROUND=3", "MAX_ADD_COUNT=2"]],
+    "catalog_edits.pml": [[]],
     "catalog_runs.pml": [[f"SCENARIO_{name}"] for name in ("LOOKUP", "READER", "VIEW", "ERASURE")],
     "collector_actors.pml": [[]],
     "index_correction.pml": [[]],
