@@ -1,0 +1,172 @@
+"""Drives one operation to its final outcome with retries, waits and aborts on random nodes."""
+
+import asyncio
+import json
+import random
+import time
+
+from api_client import Reply, build_tar, generate_operation_id, get_path
+from catalog_model import get_mutated_namespaces
+from recorder import UnsettledError
+
+OUTCOME_FIELDS = ("outcome", "parts", "reason", "mutation_index", "namespace")
+
+
+class Operation:
+    def __init__(self, recorder, mutations):
+        self.recorder, self.mutations = recorder, mutations
+        self.client, self.options = recorder.client, recorder.options
+        self.namespaces = sorted(
+            {name for mutation in mutations for name in get_mutated_namespaces(mutation)}
+        )
+        self.id = generate_operation_id(random.choice(self.options.id_offsets))
+        self.headers = {"Idempotency-Key": self.id}
+        self.record = recorder.start_operation(
+            self.id, {mutation["type"] for mutation in mutations}
+        )
+        self.record["home"] = self.namespaces[0]
+
+    async def send_with_command(self):
+        """The command embeds a node, which may lead namespaces and is sometimes killed."""
+        start = time.time()
+        exit_code, output, _ = await self.recorder.cluster.run_command(
+            *("transaction", "-", "--operation-id", self.id, "--json", "--timeout", "5"),
+            timeout_s=random.choice([0.15, 0.4, 20, 20]),
+            input_text=json.dumps({"mutations": self.mutations}),
+        )
+        self.recorder.counts[f"command exit {exit_code}"] += 1
+        return Reply("command", start, {0: 200, 3: 412}.get(exit_code, 0), {}, output.encode())
+
+    async def send_part_request(self, node, timeout_s):
+        (mutation,) = self.mutations
+        condition = {"If-Match": f'"{mutation["if_version"]}"'} if "if_version" in mutation else {}
+        return await self.client.send_request(
+            node,
+            "PUT" if mutation["type"] == "put" else "DELETE",
+            get_path(mutation["namespace"], "parts", mutation["name"]),
+            build_tar(mutation["files"]) if "files" in mutation else b"",
+            self.headers | condition,
+            timeout_s,
+            overwrite="true" if mutation.get("overwrite") else None,
+        )
+
+    async def send_transaction(self, node, timeout_s):
+        """Returns None if an upload has failed."""
+        encoded = []
+        for mutation in self.mutations:
+            encoded.append({name: value for name, value in mutation.items() if name != "files"})
+            if "files" in mutation:
+                path, body = (
+                    get_path(mutation["namespace"], "uploads"),
+                    build_tar(mutation["files"]),
+                )
+                reply = await self.client.send_request(node, "POST", path, body)
+                if reply.status != 200:
+                    return None
+                encoded[-1]["upload_id"] = reply.json["upload_id"]
+        disconnect_s = random.uniform(0.001, 0.03) if random.random() < 0.05 else None
+        body = {"mutations": encoded}
+        return await self.client.send_request(
+            node, "POST", "/v1/transactions", body, self.headers, timeout_s, disconnect_s
+        )
+
+    async def send_try(self, node, timeout_s):
+        first = self.mutations[0]
+        if random.random() < self.options.command_fraction and not any(
+            "files" in mutation or mutation["type"] == "drop" for mutation in self.mutations
+        ):
+            return await self.send_with_command()
+        if (
+            len(self.mutations) == 1
+            and first["type"] in ("put", "remove")
+            and not {"attributes", "ignore_missing"} & first.keys()
+        ):
+            return await self.send_part_request(node, timeout_s)
+        return await self.send_transaction(node, timeout_s)
+
+    def report_violation(self, promise, text, reply):
+        self.recorder.report_violation(promise, text, self.record, reply)
+
+    def check_final_outcome(self, kind, reply):
+        record, evidence = self.record, reply.json.get("evidence")
+        outcome = {name: reply.json.get(name) for name in OUTCOME_FIELDS}
+        self.recorder.counts[f"final by {kind}"] += 1
+        if record["outcome"] is None:
+            record.update(outcome=outcome, end=reply.end, evidence=evidence)
+        elif outcome != record["outcome"] and evidence and record["evidence"]:
+            self.report_violation("OUT2", f"{kind} returned another outcome", reply)
+        if outcome["reason"] == "aborted" and not record["has_abort"]:
+            self.report_violation("OUT3", "aborted without an abort", reply)
+
+    async def run_step(self, kind, node, timeout_s, delay_s=0):
+        await asyncio.sleep(delay_s)
+        record = self.record
+        record["has_abort"] = record.get("has_abort") or kind == "abort"
+        if kind == "send":
+            reply = await self.send_try(node, timeout_s)
+        else:
+            method = "GET" if kind == "wait" else "DELETE"
+            path = get_path(random.choice(self.namespaces), "operations", self.id)
+            reply = await self.client.send_request(node, method, path, timeout_s=timeout_s)
+        if reply is None:
+            return
+        record["tries"].append((kind, *reply.get_summary()))
+        if reply.json.get("reason") == "below_horizon":
+            record["is_below_horizon"] = True
+            age_s = time.time() - record["start"] + max(map(abs, self.options.id_offsets))
+            if age_s < self.options.receipt_retention:
+                self.report_violation("OUT4", "below_horizon within receipt-retention", reply)
+        if reply.json.get("outcome") in ("committed", "refused"):
+            self.check_final_outcome(kind, reply)
+        elif 400 <= reply.status < 500:
+            self.report_violation("OUT2", f"{kind} got {reply.status}", reply)
+            raise UnsettledError
+
+    async def check_later(self):
+        recorder, record, first = self.recorder, self.record, self.mutations[0]
+        await recorder.sleep_within_run(random.uniform(0, 40), overrun_s=3)
+        await self.run_step(random.choice(["send", "wait", "abort"]), recorder.select_node(), 3)
+        if (
+            len(self.mutations) == 1
+            and first["type"] == "remove"
+            and record["outcome"]["outcome"] == "committed"
+            and time.time() < record["start"] + self.options.receipt_retention - 10
+        ):
+            body = {"mutations": [first | {"if_version": "7-7"}]}
+            reply = await self.client.send_request(
+                recorder.select_node(), "POST", "/v1/transactions", body, self.headers
+            )
+            if 0 < reply.status < 500:
+                recorder.counts["compared reused id"] += 1
+                if reply.status != 422:
+                    self.report_violation("OUT2", "a reused id got no 422", reply)
+
+    async def wait_for_outcome(self, preferred_node):
+        recorder, record = self.recorder, self.record
+        timeout_s = random.choice([0.02, 0.3] + [3] * 10)
+        steps = [self.run_step("send", recorder.select_node(preferred_node), timeout_s)]
+        if random.random() < 0.12:
+            kind = random.choice(["send", "send", "abort", "wait"])
+            steps.append(self.run_step(kind, recorder.select_node(), 1, random.uniform(0, 0.04)))
+        await asyncio.gather(*steps)
+        while record["outcome"] is None:
+            if time.time() > recorder.settle_time:
+                details = self.id, record["types"], record["home"], record["tries"][-5:]
+                recorder.report_violation("REC1", "operation did not settle", *details)
+                raise UnsettledError
+            if record.get("is_below_horizon"):
+                raise UnsettledError
+            kind = random.choices(["send", "wait", "abort"], [6, 2, 1.5])[0]
+            timeout_s = 0.5 if kind == "wait" else 3 if len(record["tries"]) < 12 else 20
+            await self.run_step(kind, recorder.select_node(), timeout_s, 0.03)
+
+
+async def commit_mutations(recorder, mutations, preferred_node=None):
+    """Returns the record of the operation once its outcome is final."""
+    operation = Operation(recorder, mutations)
+    await operation.wait_for_outcome(preferred_node)
+    outcome, types = operation.record["outcome"], operation.record["types"]
+    recorder.counts[f"{outcome['outcome']} {outcome['reason'] or '+'.join(types)}"] += 1
+    if random.random() < 0.1 and len(mutations) < 50:
+        recorder.start_check(operation.check_later())
+    return operation.record

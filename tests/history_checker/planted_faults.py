@@ -1,0 +1,65 @@
+"""Falsifies one reply before the clients see it, to show that the checks detect it."""
+
+import json
+
+# The promises of which a run must report at least one.
+PLANTED_FAULTS = {
+    "lost_part": {"RD1", "VIEW7", "FEED1", "FEED2"},
+    "stale_resolve": {"RD1"},
+    "false_refusal": {"OUT1", "OUT2", "RD1"},
+    "wrong_byte": {"RD2"},
+    "skipped_change": {"FEED2", "FEED3"},
+    "partial_change": {"FEED2", "FEED3"},
+    "repeated_change": {"FEED2"},
+    "other_outcome": {"OUT1", "OUT2", "TX1", "RD1", "FEED2"},
+    "view_lacks_part": {"VIEW1", "VIEW4", "RD4", "RD5"},
+}
+first_resolves = {}
+
+
+def plant_fault(kind, method, target, reply):
+    """Returns True if it has changed `reply`."""
+    if reply.status != 200:
+        return False
+    if kind == "wrong_byte" and "/files/" in target:
+        reply.body = bytes([reply.body[0] ^ 1]) + reply.body[1:]
+        return True
+    body, is_listing = reply.json, method == "GET" and "/parts?" in target
+    if not isinstance(body, dict):
+        return False
+    changes = ("/hot" in target and body.get("changes")) or [{"added": []}]
+    if (
+        kind == "lost_part"
+        and is_listing
+        and "prefix" not in target
+        and "hot" in target
+        and len(body["parts"]) > 20
+    ):
+        body["parts"].remove(min(body["parts"], key=lambda part: part["commit_time_ms"]))
+    elif (
+        kind == "view_lacks_part"
+        and is_listing
+        and "prefix" in target
+        and "revision" in target
+        and body["parts"]
+    ):
+        body["parts"].pop()
+    elif kind == "stale_resolve" and method == "GET" and "/parts/c%2F" in target:
+        first = first_resolves.setdefault(target, (reply.end, body))
+        if first[1]["version"] == body["version"] or reply.start < first[0] + 3:
+            return False
+        body = first[1]
+    elif kind == "false_refusal" and method == "PUT" and "/parts/c%2F" in target:
+        body = body | {"outcome": "refused", "reason": "upload_lost"}
+    elif kind == "other_outcome" and "/operations/" in target and body.get("parts"):
+        body["parts"][0]["version"] = "9-9"
+    elif kind == "skipped_change" and changes[0]["added"]:
+        changes.pop(0)
+    elif kind == "partial_change" and len(changes[0]["added"]) > 1:
+        changes[0]["added"].pop()
+    elif kind == "repeated_change" and changes[0]["added"]:
+        changes.append(changes[0])
+    else:
+        return False
+    reply.json, reply.body = body, json.dumps(body).encode()
+    return True

@@ -1,0 +1,293 @@
+"""The state that all clients share: the record, the violations and the checked reads."""
+
+import asyncio
+import collections
+import itertools
+import random
+import re
+import time
+
+from api_client import (
+    Client,
+    get_content,
+    get_path,
+)
+from planted_faults import plant_fault
+
+
+def get_versions(entries):
+    return {name: item["version"] for name, item in entries.items()}
+
+
+class UnsettledError(Exception):
+    """Ends a client whose model is no longer known."""
+
+
+class Recorder:
+    def __init__(self, options, cluster):
+        self.options, self.cluster, self.client = options, cluster, Client(self.observe_reply)
+        self.operations, self.observations, self.feeds, self.violations = {}, [], [], []
+        self.parts, self.counts, self.serial = {}, collections.Counter(), itertools.count(1)
+        self.errors = collections.defaultdict(list)
+        self.hot_namespaces = [f"hot{index}" for index in range(options.hot)]
+        self.start_time = time.time()
+        self.end_time = self.start_time + options.duration
+        self.settle_time = self.end_time + 75
+        self.is_plant_pending, self.final_states = bool(options.plant), []
+        self.background, self.manifest_ids, self.uncertain_prefixes = [], {}, set()
+        self.read_namespaces, self.subscribers = list(self.hot_namespaces), []
+        self.pool_id, self.are_writers_done = None, False
+
+    def get_record(self):
+        return {
+            "operations": self.operations,
+            "observations": self.observations,
+            "feeds": self.feeds,
+            "manifest_ids": self.manifest_ids,
+            "uncertain_prefixes": self.uncertain_prefixes,
+            "ended_early": self.counts["clients that ended early"],
+        }
+
+    def start_operation(self, operation_id, types):
+        """Returns the record, which the caller completes with the outcome and its effects."""
+        record = {"id": operation_id, "start": time.time(), "end": float("inf"), "outcome": None}
+        record |= {"types": sorted(types), "added": [], "removed": [], "tries": []}
+        self.operations[operation_id] = record
+        return record
+
+    async def run_client(self, coroutine):
+        try:
+            await coroutine
+        except UnsettledError:
+            self.counts["clients that ended early"] += 1
+
+    def start_check(self, coroutine):
+        """Runs a check beside its client."""
+        task = asyncio.create_task(self.run_client(coroutine))
+        self.background.append(task)
+
+    async def sleep_within_run(self, delay_s, overrun_s=0):
+        """Sleeps until at most `overrun_s` after the end, which a planted fault may advance."""
+        deadline = time.time() + delay_s
+        while (remaining_s := min(deadline, self.end_time + overrun_s) - time.time()) > 0:
+            await asyncio.sleep(min(remaining_s, 1))
+
+    async def send_request(self, *arguments, **keywords):
+        return await self.client.send_request(self.select_node(), *arguments, **keywords)
+
+    def is_running(self):
+        return time.time() < self.end_time
+
+    def report_violation(self, promise, text, *details):
+        self.violations.append(
+            (promise, text, time.time(), [repr(detail)[:1500] for detail in details])
+        )
+
+    def observe_reply(self, method, target, reply):
+        self.counts[f"status {reply.status}"] += 1
+        if self.is_plant_pending and time.time() > self.start_time + 1:
+            self.is_plant_pending = not plant_fault(self.options.plant, method, target, reply)
+            if not self.is_plant_pending:
+                self.end_time = min(self.end_time, time.time() + 1)
+        if reply.status in (400, 409, 410, 413, 422) or reply.status >= 500:
+            code = (
+                reply.json.get("error")
+                or reply.json.get("reason")
+                or reply.body[:90].decode(errors="replace")
+            )
+            text = re.sub(r'"[^"]*"|[0-9a-f-]{8,}|\d+', "_", reply.json.get("message", ""))[:170]
+            self.errors[f"{reply.status} {code} {text}"].append(
+                (round(reply.end, 2), method, target[:150])
+            )
+            if code in (
+                "corrupt",
+                "unsupported_format",
+                "misconfigured",
+                "store_error",
+            ) or reply.status in (400, 500):
+                self.report_violation("error", f"{reply.status} {code}", method, target, reply)
+
+    def select_node(self, preferred=None):
+        return (
+            preferred
+            if preferred is not None and random.random() < 0.85
+            else random.randrange(self.options.nodes)
+        )
+
+    async def wait_between_calls(self, delay_s):
+        """Alternates busy and quiet periods, so that namespaces are split and joined."""
+        period_s = self.options.period
+        if period_s and (time.time() - self.start_time) % period_s > period_s * 0.55:
+            delay_s = min(
+                delay_s * 40,
+                self.options.quiet_delay,
+                period_s - (time.time() - self.start_time) % period_s + delay_s,
+            )
+        await asyncio.sleep(random.uniform(0, 2 * delay_s))
+
+    async def send_until_answered(self, method, path, body=b"", headers=None, **query):
+        """Returns the first reply below 500. Its `has_ambiguous_try` is true after a failed try."""
+        try_index = 0
+        while True:
+            reply = await self.client.send_request(
+                self.select_node(),
+                method,
+                path,
+                body,
+                headers,
+                random.choice([2, 5]) if try_index < 5 else 20,
+                **query,
+            )
+            reply.has_ambiguous_try = try_index > 0
+            if 0 < reply.status < 500:
+                return reply
+            if time.time() > self.settle_time:
+                self.report_violation("REC1", "no answer after the faults", method, path, reply)
+                raise UnsettledError
+            try_index += 1
+            await asyncio.sleep(0.1)
+
+    def generate_files(self):
+        draw = random.random()
+        if (
+            draw < self.options.large_fraction
+        ):  # Few seeds, so that duplicates of condemned blobs are frequent.
+            seed = random.randrange(self.options.large_seeds)
+            return {"data": ((seed, self.options.large_bytes + seed),), "meta": ((seed, 300),)}
+        seed = 1000 + next(self.serial)
+        return {
+            path: ((f"{seed}{path}", random.choice([1, 50, 700, 700, 9000])),)
+            for path in ["data", "meta"][: random.randint(1, 2)]
+        }
+
+    async def list_parts(
+        self,
+        namespace,
+        prefix=None,
+        revision=None,
+        limit=1000,
+        node=None,
+        valid_until=0,
+        is_required=False,
+    ):
+        """Returns (first reply, {name: entry}), or None after an error."""
+        parts, token, first, last_name = {}, None, None, ""
+        while True:
+            query = (
+                {"page_token": token, "limit": limit}
+                if token
+                else {"prefix": prefix or None, "revision": revision, "limit": limit}
+            )
+            if is_required:
+                reply = await self.send_until_answered("GET", get_path(namespace, "parts"), **query)
+            else:
+                reply = await self.client.send_request(
+                    self.select_node(node), "GET", get_path(namespace, "parts"), **query
+                )
+            if reply.status == 410:
+                if reply.end < (
+                    valid_until if revision else (first or reply).start + self.options.retention
+                ):
+                    self.report_violation(
+                        "RD4" if not revision or valid_until < reply.end + 1000 else "VIEW1",
+                        "listing expired early",
+                        namespace,
+                        revision,
+                        first,
+                        reply,
+                    )
+                if is_required and not revision:
+                    parts, token, first, last_name = {}, None, None, ""
+                    continue
+            if reply.status != 200:
+                return None
+            first = first or reply
+            for entry in reply.json["parts"]:
+                if entry["name"] <= last_name or not entry["name"].startswith(prefix or ""):
+                    self.report_violation(
+                        "RD4", "listing is out of order", namespace, last_name, entry
+                    )
+                parts[last_name := entry["name"]] = entry
+            if not (token := reply.json.get("next_page_token")):
+                self.counts["listings"] += 1
+                return first, parts
+
+    def record_observation(self, kind, namespace, scope, versions, start, end, detail=None):
+        """`scope` is a prefix or a list of names. `versions` has those of the present names."""
+        self.observations.append(
+            {
+                "kind": kind,
+                "namespace": namespace,
+                "scope": scope,
+                "versions": versions,
+                "start": start,
+                "end": end,
+                "detail": detail,
+            }
+        )
+
+    async def verify_bytes(self, namespace, name, part, valid_until, promise, is_current=False):
+        path = random.choice(list(part.files))
+        expected, node = get_content(part.files[path]), self.select_node()
+        offset, length = random.randrange(len(expected)), random.choice([1, 100, 70000, 1 << 30])
+        version, draw = None if is_current else part.version, random.random()
+        if draw < 0.3:
+            reply = await self.client.send_request(
+                node,
+                "POST",
+                get_path(namespace, "reads"),
+                {
+                    "parts": [
+                        {
+                            "name": name,
+                            "version": version,
+                            "ranges": [
+                                {"path": path, "offset": offset, "length": length},
+                                {"path": path},
+                            ],
+                        }
+                    ]
+                },
+            )
+            actual, expected = (
+                reply.body.partition(b"\n")[2],
+                expected[offset : offset + length] + expected,
+            )
+        else:
+            headers = {"Range": f"bytes={offset}-{offset + length - 1}"} if draw < 0.6 else {}
+            reply = await self.client.send_request(
+                node,
+                "GET",
+                get_path(namespace, "parts", name, "files", path),
+                headers=headers,
+                version=version,
+            )
+            actual, expected = (
+                reply.body,
+                expected[offset : offset + length] if headers else expected,
+            )
+        if reply.status in (200, 206):
+            self.counts[f"verified reads {promise}"] += 1
+            if (
+                actual != expected
+                or reply.headers.get("etag", f'"{part.version}"') != f'"{part.version}"'
+            ):
+                self.report_violation(
+                    "RD2",
+                    "wrong bytes or version",
+                    namespace,
+                    name,
+                    part.version,
+                    reply.headers,
+                    reply,
+                )
+        elif reply.status in (404, 410) and reply.end < valid_until:
+            self.report_violation(
+                promise,
+                f"read got {reply.status}",
+                namespace,
+                name,
+                part.version,
+                valid_until,
+                reply,
+            )
