@@ -231,3 +231,15 @@ These stay open. Each must be settled before the step that it affects.
   Writing both copies at once avoids that, but exceeds the 3 KB of a publish.
 - **The models.** In `catalog_runs.pml`, a retained part is a global variable, so no search checks that it follows its name, and a view's position is stored for each name, so R7's mapping is assumed.
   Neither model has the collector's cuts. A split must pin its epoch (S16) before it reads the lists of its sources.
+
+## Decisions after the review
+
+| Point | Decision |
+|---|---|
+| Damage | Every flush and compaction writes both copies before its record. A table must not depend on one object, even if a publish then causes about 4.3 KB instead of 3. Deltas that name their segments win 0.8 KB of that back. |
+| Half the uploads | A file list above 2 KB becomes a span of its part, next to the small files. Records count it and the repacker moves it, so no flush or compaction rewrites it. A part of 200 files then takes about 10 KB, and its cold resolve two GETs. Step 2 measures this against lists in the runs. |
+| Versions after an exchange | The nonce of a new term mixes the namespace's name into the log's id. A rename refuses, and names the part, only if a name has equal versions in both namespaces, which terms of format 3 allow. It compares them only if both have had such a term with the same nonce. |
+| Staged parts | They get the key `s` try id, name, and are flushed like other entries. The limit of 512 MiB for snapshots stays. |
+| The outcome of a drop | The index has the signed part count and bytes of each block, so only the two blocks at the ends of a prefix are read in each tier. Narrowed runs are counted before the lock. |
+| Erasure | A source finishes a request before it prepares a split, and a shard finishes R8 before it unloads. The index has each block's oldest write time. One rewrite of a table in each period is what 0.4.0 does. |
+| Expiry | The entry in `unloaded/` has the earliest expiry as its wake time, as for views. |
