@@ -31,6 +31,8 @@ HttpRequestHead CreateReadRequest(const PartRequest& part, const std::string& su
   HttpRequestHead head{"GET", FormatPath(part.namespace_name, "parts", part.name) + suffix, {}};
   if (part.version) {
     AddParameter("version", *part.version, head);
+  } else if (!part.revision.empty()) {  // A download continues with the version of its first reply.
+    AddParameter("revision", part.revision, head);
   }
   return head;
 }
@@ -48,6 +50,9 @@ HttpRequestHead CreateListRequest(const std::string& path, const ListOptions& op
   }
   if (!options.revision.empty()) {
     AddParameter("revision", options.revision, head);
+  }
+  if (options.include_attributes) {
+    AddParameter("include_attributes", "true", head);
   }
   return head;
 }
@@ -122,7 +127,11 @@ HttpRequestHead CreateListPartsRequest(std::string_view namespace_name,
 }
 
 HttpRequestHead CreateResolvePartsRequest(const ResolveRequest& request) {
-  return {"POST", FormatPath(request.namespace_name, "resolves"), {}};
+  HttpRequestHead head{"POST", FormatPath(request.namespace_name, "resolves"), {}};
+  if (!request.revision.empty()) {
+    AddParameter("revision", request.revision, head);
+  }
+  return head;
 }
 
 std::string EncodeResolvePartsBody(const ResolveRequest& request) {
@@ -137,6 +146,9 @@ HttpRequestHead CreateChangesRequest(const ChangeRequest& request) {
   HttpRequestHead head{"GET", FormatPath(request.namespace_name, "changes"), {}};
   if (!request.after.empty()) {
     AddParameter("after", request.after, head);
+  }
+  if (request.include_attributes) {
+    AddParameter("include_attributes", "true", head);
   }
   return head;
 }

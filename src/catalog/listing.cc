@@ -1,5 +1,7 @@
 #include "catalog/listing.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <algorithm>
 #include <optional>
 #include <utility>
@@ -9,6 +11,7 @@
 #include "catalog/position_cursor.h"
 #include "catalog/queries.h"
 #include "catalog/view_parts.h"
+#include "deed/limits.h"
 
 namespace deed {
 namespace {
@@ -18,7 +21,11 @@ using List = pb::Request::List;
 // Names are UTF-8, which has no such byte.
 constexpr char kMaxByte = '\xff';
 
-void CopyWithoutLocations(const PartFields& part, pb::Part& copy) {
+void CopyWithoutLocations(const PartFields& part, bool includes_attributes, pb::Part& copy) {
+  if (includes_attributes) {  // They are serialized as fields of a Part.
+    DEED_CHECK(
+        copy.ParseFromArray(part.attributes.data(), static_cast<int>(part.attributes.size())));
+  }
   copy.set_name(std::string(part.name));
   copy.mutable_version()->set_term(part.term);
   copy.mutable_version()->set_index(part.index);
@@ -28,6 +35,16 @@ void CopyWithoutLocations(const PartFields& part, pb::Part& copy) {
   copy.set_commit_time_ms(part.commit_time_ms);
   copy.mutable_content()->set_manifest_id(std::string(part.content.manifest_id));
   copy.mutable_content()->set_size(part.content.size);
+}
+
+// Equals the size of PartFields::attributes, so that all sources of a page end it at the same part.
+size_t GetSerializedAttributeBytes(const pb::Part& part) {
+  size_t total_bytes = 0;
+  for (const pb::Attribute& attribute : part.attributes()) {
+    const size_t size = attribute.ByteSizeLong();
+    total_bytes += 1 + google::protobuf::io::CodedOutputStream::VarintSize64(size) + size;
+  }
+  return total_bytes;
 }
 
 size_t CountEntries(const pb::Reply& page) {
@@ -44,6 +61,7 @@ std::string ScanBoundParts(const PartTable& table, const List& list, uint64_t ma
       std::max<std::string_view>(list.prefix(), GetFirstVisibleName(""));
   start < first_name ? cursor.SeekTo(first_name) : cursor.SeekAfter(start);
   uint64_t skipped_count = 0;
+  size_t attribute_bytes = 0;
   for (auto entry = cursor.Next(); entry && entry->part.name.starts_with(list.prefix());
        entry = cursor.Next()) {
     const PartFields& part = entry->part;
@@ -53,7 +71,7 @@ std::string ScanBoundParts(const PartTable& table, const List& list, uint64_t ma
         reply.mutable_listing()->set_scan_end(std::string(part.name));
         return std::string(part.name);
       }
-    } else if (CountEntries(reply) == list.limit()) {
+    } else if (CountEntries(reply) == list.limit() || attribute_bytes >= kMaxPageAttributeBytes) {
       reply.set_is_truncated(true);
       return std::string(part.name);
     } else if (const std::optional<std::string_view> prefix = FindCommonPrefix(part.name, list)) {
@@ -62,7 +80,8 @@ std::string ScanBoundParts(const PartTable& table, const List& list, uint64_t ma
       }
       cursor.SeekTo(std::string(*prefix) + kMaxByte);
     } else {
-      CopyWithoutLocations(part, *reply.add_parts());
+      CopyWithoutLocations(part, list.includes_attributes(), *reply.add_parts());
+      attribute_bytes += list.includes_attributes() ? part.attributes.size() : 0;
     }
   }
   return list.prefix() + kMaxByte;
@@ -93,6 +112,16 @@ std::optional<std::string_view> FindCommonPrefix(std::string_view name, const Li
     return std::nullopt;
   }
   return name.substr(0, offset + list.delimiter().size());
+}
+
+std::string GetPrecedingName(std::string name) {
+  if (name.ends_with('\0')) {
+    name.pop_back();
+  } else if (!name.empty()) {
+    name.back() = static_cast<char>(static_cast<uint8_t>(name.back()) - 1);
+    name += kMaxByte;
+  }
+  return name;
 }
 
 pb::Reply AnswerList(const NamespaceState& state, const List& list, const HistoryBounds& bounds) {
@@ -144,10 +173,31 @@ void RemovedEntries::Add(const PartPointer& part) {
   if (key <= list_.start_after() || IsFullAt(key)) {
     return;
   }
-  parts_.try_emplace(std::string(key), part);
-  if (parts_.size() - 1 > list_.limit()) {
-    parts_.erase(std::prev(parts_.end()));
+  if (const auto [entry, is_new] = parts_.try_emplace(std::string(key), part); is_new) {
+    attribute_bytes_ += GetAttributeBytes(entry->first, *part);
   }
+  while (FillsPage(/*excluded_count=*/2)) {
+    const auto last = parts_.extract(std::prev(parts_.end()));
+    attribute_bytes_ -= GetAttributeBytes(last.key(), *last.mapped());
+  }
+}
+
+size_t RemovedEntries::GetAttributeBytes(const std::string& key, const SerializedPart& part) const {
+  return list_.includes_attributes() && !FindCommonPrefix(key, list_)
+             ? part.GetFields().attributes.size()
+             : 0;
+}
+
+bool RemovedEntries::FillsPage(size_t excluded_count) const {
+  if (parts_.size() < excluded_count) {
+    return false;
+  }
+  size_t size_bytes = attribute_bytes_;
+  auto entry = parts_.rbegin();
+  for (size_t count = 0; count < excluded_count; ++count, ++entry) {
+    size_bytes -= GetAttributeBytes(entry->first, *entry->second);
+  }
+  return parts_.size() - excluded_count >= list_.limit() || size_bytes >= kMaxPageAttributeBytes;
 }
 
 bool RemovedEntries::NeedsRange(std::string_view first_name, std::string_view last_name) const {
@@ -161,19 +211,19 @@ bool RemovedEntries::NeedsRange(std::string_view first_name, std::string_view la
 }
 
 bool RemovedEntries::IsFullAt(std::string_view name) const {
-  return parts_.size() > list_.limit() && parts_.rbegin()->first <= name;
+  return FillsPage(/*excluded_count=*/1) && parts_.rbegin()->first <= name;
 }
 
 void RemovedEntries::CopyTo(pb::Reply::Listing& listing) const {
   for (const auto& [key, part] : parts_) {
     const PartFields fields = part->GetFields();
     DEED_CHECK(fields.GetBoundIndex() <= listing.position().index());
-    CopyWithoutLocations(fields, *listing.add_removed_parts());
+    CopyWithoutLocations(fields, GetAttributeBytes(key, *part) > 0, *listing.add_removed_parts());
   }
 }
 
 void RemovedEntries::MergeInto(pb::Reply& page) const {
-  if (parts_.empty()) {
+  if (parts_.empty() && !list_.includes_attributes()) {  // Several scans may exceed their limit.
     return;
   }
   auto& parts = *page.mutable_parts();
@@ -182,7 +232,7 @@ void RemovedEntries::MergeInto(pb::Reply& page) const {
     if (FindCommonPrefix(key, list_)) {
       *prefixes.Add() = key;
     } else {
-      CopyWithoutLocations(part->GetFields(), *parts.Add());
+      CopyWithoutLocations(part->GetFields(), list_.includes_attributes(), *parts.Add());
     }
   }
   // A part that was removed between two scans of the page occurs twice.
@@ -200,6 +250,16 @@ void NormalizePage(uint64_t limit, pb::Reply& page) {
       parts.end());
   std::sort(prefixes.begin(), prefixes.end());
   prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
+  size_t attribute_bytes = 0;
+  for (int index = 0; index < parts.size() && attribute_bytes < kMaxPageAttributeBytes; ++index) {
+    attribute_bytes += GetSerializedAttributeBytes(parts[index]);
+    if (attribute_bytes >= kMaxPageAttributeBytes) {
+      const auto prefix_count =
+          std::lower_bound(prefixes.begin(), prefixes.end(), parts[index].name()) -
+          prefixes.begin();
+      limit = std::min<uint64_t>(limit, index + 1 + prefix_count);
+    }
+  }
   while (CountEntries(page) > limit) {
     page.set_is_truncated(true);
     const bool is_part_last =

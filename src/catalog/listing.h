@@ -31,11 +31,15 @@ pb::Reply AnswerList(const NamespaceState& state, const pb::Request::List& list,
 std::optional<std::string_view> FindCommonPrefix(std::string_view name,
                                                  const pb::Request::List& list);
 
-// Sorts the entries of `page`, removes repetitions, and truncates it to `limit` entries.
+// Returns the `start_after` of a listing that starts with `name`, if that exists.
+std::string GetPrecedingName(std::string name);
+
+// Sorts the entries of `page`, removes repetitions, and truncates it to `limit` entries and to
+// kMaxPageAttributeBytes.
 void NormalizePage(uint64_t limit, pb::Reply& page);
 
 // Collects the entries that removed parts contribute to one page. It keeps only the first
-// `list.limit() + 1`.
+// ones: a page, and one more.
 class RemovedEntries {
  public:
   // `list` must outlive the object.
@@ -55,8 +59,13 @@ class RemovedEntries {
   void MergeInto(pb::Reply& page) const;
 
  private:
+  size_t GetAttributeBytes(const std::string& key, const SerializedPart& part) const;
+  // Returns true if the entries without the last `excluded_count` fill a page.
+  bool FillsPage(size_t excluded_count) const;
+
   const pb::Request::List& list_;
   absl::btree_map<std::string, PartPointer> parts_;  // By name or common prefix.
+  size_t attribute_bytes_ = 0;                       // Those that the page would have for `parts_`.
 };
 
 }  // namespace deed

@@ -65,6 +65,7 @@ Result<pb::Request::List> TokenCodec::DecodeOptions(const ListOptions& options,
   list.set_start_after(options.start_after);
   list.set_limit(options.limit);
   list.set_delimiter(options.delimiter);
+  list.set_includes_attributes(options.include_attributes);
   if (!options.revision.empty()) {
     DEED_ASSIGN_OR_RETURN(revision, DecodeRevision("revision", options.revision));
   }

@@ -60,6 +60,10 @@ std::string FormatValue(const Json& value) {
   return FormatCompactJson(value);
 }
 
+std::string FormatAttributeColumn(const Json& part) {
+  return part.contains("attributes") ? '\t' + FormatCompactJson(part["attributes"]) : "";
+}
+
 std::string FormatBytes(uint64_t byte_count) {
   const size_t exponent = byte_count == 0 ? 0 : (std::bit_width(byte_count) - 1) / 10;
   if (exponent == 0) {

@@ -28,6 +28,9 @@ std::string FormatFields(const Json& object);
 // name cannot forge a line or drive the terminal.
 std::string FormatValue(const Json& value);
 
+// Returns a tab and the JSON of the `attributes` of a listed part, if it has that field.
+std::string FormatAttributeColumn(const Json& part);
+
 // Returns a size for people, such as "512 B" or "1.5 MiB".
 std::string FormatBytes(uint64_t byte_count);
 

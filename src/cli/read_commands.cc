@@ -35,7 +35,11 @@ CLI::App& AddReadCommand(Program& program, const std::string& name, const std::s
   CLI::App& command = program.AddCommand(name, description, run);
   command.add_option("NAMESPACE", arguments->part.namespace_name, "Namespace")->required();
   command.add_option("NAME", arguments->part.name, "Part name")->required();
-  command.add_option("--version", arguments->part.version, "Read this version, even if replaced");
+  CLI::Option* version = command.add_option("--version", arguments->part.version,
+                                            "Read this version, even if replaced");
+  AddTextOption(command, "--revision", arguments->part.revision, "REVISION",
+                "Read the version at the instant of a listing or a view")
+      ->excludes(version);
   return command;
 }
 
@@ -90,7 +94,10 @@ Status PrintParts(const CommonOptions& options, const ReadArguments& arguments) 
   if (arguments.part.version) {
     return MakeError(StatusCode::kInvalidArgument, "--version requires a single NAME");
   }
-  ResolveRequest request{arguments.part.namespace_name, {{arguments.part.name}}, options.timeout};
+  ResolveRequest request{arguments.part.namespace_name,
+                         {{arguments.part.name}},
+                         options.timeout,
+                         arguments.part.revision};
   for (const std::string& name : arguments.further_names) {
     request.parts.push_back({name});
   }
@@ -130,8 +137,8 @@ std::string FormatListEntry(const Json& entry) {
     return FormatValue(entry) + '\n';
   }
   const auto format_field = [&](const char* key) { return FormatValue(entry.value(key, Json())); };
-  return fmt::format("{}\t{}\t{}\t{}\n", format_field("name"), format_field("version"),
-                     format_field("owner"), format_field("size"));
+  return fmt::format("{}\t{}\t{}\t{}{}\n", format_field("name"), format_field("version"),
+                     format_field("owner"), format_field("size"), FormatAttributeColumn(entry));
 }
 
 // Prints page by page, so that memory does not grow with the listing. All pages of parts have the
@@ -174,6 +181,10 @@ void AddListCommand(Program& program) {
       command.add_option("NAMESPACE", arguments->namespace_name, "Namespace");
   AddTextOption(command, "--revision", arguments->page.revision, "REVISION",
                 "List the instant of an earlier listing")
+      ->needs(namespace_option);
+  command
+      .add_flag("--include-attributes", arguments->page.include_attributes,
+                "Also print the attributes of each part")
       ->needs(namespace_option);
   command.add_option("--prefix", arguments->page.prefix, "Only names with this prefix");
   command.add_option("--start-after", arguments->page.start_after, "Only names after this one");

@@ -37,9 +37,10 @@ std::string FormatChanges(const CommonOptions& options, const Json& page) {
     }
     for (const char* kind : {"removed", "added"}) {
       for (const Json& part : change[kind]) {
-        text += fmt::format("{}\t{}\t{}\t{}\n", kind, FormatValue(GetString(part, "name")),
+        text += fmt::format("{}\t{}\t{}\t{}{}\n", kind, FormatValue(GetString(part, "name")),
                             FormatValue(GetString(part, "version")),
-                            FormatValue(GetString(change, "operation_id")));
+                            FormatValue(GetString(change, "operation_id")),
+                            FormatAttributeColumn(part));
       }
     }
   }
@@ -92,6 +93,8 @@ void AddWatchCommand(Program& program) {
   command.add_option("NAMESPACE", arguments->request.namespace_name, "Namespace")->required();
   AddTextOption(command, "--after", arguments->request.after, "REVISION",
                 "Start after this revision (default: the current one)");
+  command.add_flag("--include-attributes", arguments->request.include_attributes,
+                   "Also print the attributes of each added part");
   command.add_flag("--once", arguments->is_once, "Exit after the first changes, or the timeout");
 }
 

@@ -52,9 +52,13 @@ EventPointer CreateEmptyEvent(const pb::FeedEvent& event) {
 // The state of one call. `revision_`, `streams_` and `queues_` have one entry for each shard.
 class ChangeReader::Call {
  public:
-  Call(ChangeReader& reader, const std::string& namespace_name, TimePoint deadline,
+  Call(ChangeReader& reader, const ChangeRequest& request, TimePoint deadline,
        MemoryReservation* memory)
-      : reader_(reader), namespace_name_(namespace_name), deadline_(deadline), memory_(memory) {}
+      : reader_(reader),
+        namespace_name_(request.namespace_name),
+        includes_attributes_(request.include_attributes),
+        deadline_(deadline),
+        memory_(memory) {}
 
   // Returns the first changes after `revision`, and advances it.
   Task<Result<std::vector<ChangeEntry>>> Run(pb::RevisionToken& revision) {
@@ -71,6 +75,9 @@ class ChangeReader::Call {
           is_overdue && !has_loaded && !std::ranges::all_of(queues_, StartsWithMove);
       if (!entries.empty() || (is_exhausted && !MayWithholdChanges())) {
         if (included_shares_.empty()) {
+          // Without entries, the new positions have the parts of the caller's revision.
+          revision_.set_is_unordered(revision_.shards_size() > 1 &&
+                                     (revision.is_unordered() || !entries.empty()));
           revision = revision_;
         }
         co_return entries;
@@ -263,7 +270,9 @@ class ChangeReader::Call {
                                                        deadline_ + kReadMargin));
     }
     const bool is_large = size_bytes >= kMinOffloadedBytes;
-    auto merge = [prefixes = std::move(prefixes)] { return MergeEvents(prefixes); };
+    auto merge = [prefixes = std::move(prefixes), includes_attributes = includes_attributes_] {
+      return MergeEvents(prefixes, includes_attributes);
+    };
     co_return co_await RunOnWorkerIf(is_large, runtime_, std::move(merge));
   }
 
@@ -302,6 +311,7 @@ class ChangeReader::Call {
   ChangeReader& reader_;
   Runtime& runtime_ = reader_.runtime_;
   const std::string& namespace_name_;
+  const bool includes_attributes_;
   const TimePoint start_time_ = runtime_.GetTime();
   const TimePoint deadline_;
   MemoryReservation* const memory_;
@@ -316,8 +326,10 @@ class ChangeReader::Call {
   bool has_pending_move_ = false;  // At one of those positions.
 };
 
-Task<Result<ChangePage>> ChangeReader::ReadChanges(std::string namespace_name, std::string after,
-                                                   TimePoint deadline, MemoryReservation* memory) {
+Task<Result<ChangePage>> ChangeReader::ReadChanges(ChangeRequest request, TimePoint deadline,
+                                                   MemoryReservation* memory) {
+  const std::string& namespace_name = request.namespace_name;
+  std::string& after = request.after;
   if (after.empty()) {
     DEED_CO_ASSIGN_OR_RETURN(
         const PartPage page,
@@ -330,7 +342,7 @@ Task<Result<ChangePage>> ChangeReader::ReadChanges(std::string namespace_name, s
     co_return MakeError(StatusCode::kInvalidArgument,
                         "after is the revision of a restore, which has no position in the feed");
   }
-  Call call(*this, namespace_name, deadline, memory);
+  Call call(*this, request, deadline, memory);
   ChangePage page;
   DEED_CO_ASSIGN_OR_RETURN(page.changes, co_await call.Run(revision));
   runtime_.Count<"feed.changes_delivered">(page.changes.size());

@@ -23,8 +23,8 @@ class ChangeReader {
 
   // See Node::ReadChanges. The wait for the first change ends at `deadline`. `memory`, unless it is
   // null, is empty, and is resized to the result before that is decoded.
-  Task<Result<ChangePage>> ReadChanges(std::string namespace_name, std::string after,
-                                       TimePoint deadline, MemoryReservation* memory = nullptr);
+  Task<Result<ChangePage>> ReadChanges(ChangeRequest request, TimePoint deadline,
+                                       MemoryReservation* memory = nullptr);
 
  private:
   class Call;

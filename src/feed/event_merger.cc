@@ -91,11 +91,13 @@ class TransactionGraph {
   std::map<std::string, size_t> last_writers_;  // By name.
 };
 
-Result<ChangeEntry> DecodeEvent(const pb::FeedEvent& event) {
+Result<ChangeEntry> DecodeEvent(const pb::FeedEvent& event, bool includes_attributes) {
   pb::FeedParts parts;
   DEED_RETURN_IF_ERROR(ParseMessage(event.parts(), parts));
   ChangeEntry entry{.operation_id = {CopyBytes<16>(event.operation_id())}};
-  std::ranges::transform(parts.added(), std::back_inserter(entry.added), GetPartInfo);
+  for (const pb::Part& part : parts.added()) {
+    entry.added.push_back(GetPartInfo(part, includes_attributes));
+  }
   for (const pb::Part& part : parts.removed()) {
     entry.removed.push_back({part.name(), FormatVersion(part.version())});
   }
@@ -149,7 +151,8 @@ std::vector<EventList> TakeWholeTransactions(std::vector<EventList>& queues) {
   return prefixes;
 }
 
-Result<std::vector<ChangeEntry>> MergeEvents(const std::vector<EventList>& prefixes) {
+Result<std::vector<ChangeEntry>> MergeEvents(const std::vector<EventList>& prefixes,
+                                             bool includes_attributes) {
   std::vector<ChangeEntry> entries;
   TransactionGraph graph;
   for (const EventList& events : prefixes) {
@@ -158,7 +161,7 @@ Result<std::vector<ChangeEntry>> MergeEvents(const std::vector<EventList>& prefi
       if (event->parts().empty()) {
         continue;
       }
-      DEED_ASSIGN_OR_RETURN(ChangeEntry entry, DecodeEvent(*event));
+      DEED_ASSIGN_OR_RETURN(ChangeEntry entry, DecodeEvent(*event, includes_attributes));
       if (prefixes.size() == 1) {
         entries.push_back(std::move(entry));
       } else {

@@ -15,6 +15,7 @@ std::vector<EventList> TakeWholeTransactions(std::vector<EventList>& queues);
 
 // Returns one entry for each transaction in `prefixes` that changes a part. The entries that change
 // one name are in the order of their shard.
-Result<std::vector<ChangeEntry>> MergeEvents(const std::vector<EventList>& prefixes);
+Result<std::vector<ChangeEntry>> MergeEvents(const std::vector<EventList>& prefixes,
+                                             bool includes_attributes = false);
 
 }  // namespace deed

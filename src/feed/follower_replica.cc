@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "catalog/listing.h"
+#include "deed/limits.h"
 #include "format/envelope.h"
 #include "routing/part_decoder.h"
 
@@ -121,12 +122,13 @@ PartPage FollowerReplica::ListPage(std::span<const Source> sources, const pb::Re
   PartPage page;
   page.parts.reserve(std::min<size_t>(list.limit(), entry_count));
   std::string last_prefix = list.start_after();
-  while (!heap.empty()) {
+  for (size_t attribute_bytes = 0; !heap.empty();) {
     std::ranges::pop_heap(heap, std::ranges::greater(), &Cursor::name);
     Cursor& cursor = heap.back();
     const std::optional<std::string_view> prefix = FindCommonPrefix(cursor.name(), list);
     const bool is_new = !prefix || *prefix > last_prefix;
-    if (is_new && page.parts.size() + page.common_prefixes.size() == list.limit()) {
+    if (is_new && (page.parts.size() + page.common_prefixes.size() == list.limit() ||
+                   attribute_bytes >= kMaxPageAttributeBytes)) {
       page.is_truncated = true;
       break;
     }
@@ -135,6 +137,10 @@ PartPage FollowerReplica::ListPage(std::span<const Source> sources, const pb::Re
         last_prefix = page.common_prefixes.emplace_back(*prefix);
       }
       cursor.SeekTo({std::string(*prefix) + '\xff', 0});  // UTF-8 has no such byte.
+    } else if (list.includes_attributes()) {
+      page.parts.push_back(GetPartInfo(cursor.part().Decode(), /*includes_attributes=*/true));
+      attribute_bytes += cursor.part().GetFields().attributes.size();
+      cursor.Advance();
     } else {
       page.parts.push_back(GetSerializedPartInfo(cursor.part()));
       cursor.Advance();

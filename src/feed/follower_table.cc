@@ -111,6 +111,7 @@ Task<Status> FollowerTable::LoadAndFollow(const ShardId& shard, Demand& demand, 
 Task<Status> FollowerTable::LoadParts(const ShardId& shard, Follower& follower) {
   pb::Request::List list;
   list.set_limit(tuning_.page_part_count);
+  list.set_includes_attributes(true);
   *list.mutable_position() = follower.replica->position();
   while (true) {
     DEED_CO_ASSIGN_OR_RETURN(const pb::Reply page,

@@ -178,9 +178,12 @@ PartFields GetFieldsForCopy(const SerializedPart& part, std::string& span_buffer
   return fields;
 }
 
-PartPointer SummarizePart(const SerializedPart& part) {
+PartPointer SummarizePart(const SerializedPart& part, bool keeps_attributes) {
   PartFields fields = part.GetFields();
-  fields.content.files = fields.content.spans = fields.attributes = {};
+  fields.content.files = fields.content.spans = {};
+  if (!keeps_attributes) {
+    fields.attributes = {};
+  }
   return SerializePart(fields);
 }
 

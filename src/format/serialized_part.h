@@ -95,8 +95,8 @@ ContentFields GetContentFields(const pb::Content& content, std::string& span_buf
 PartFields GetFieldsForCopy(const SerializedPart& part, std::string& span_buffer,
                             bool is_snapshot = false);
 
-// Returns `part` without files, spans and attributes, as a listing has it.
-PartPointer SummarizePart(const SerializedPart& part);
+// Returns `part` without files and spans, as a listing has it.
+PartPointer SummarizePart(const SerializedPart& part, bool keeps_attributes = true);
 
 // Returns `part`, with each span that has no object id moved to `offset` in `object`.
 PartPointer LocateSpans(PartPointer part, const ObjectId& object, uint64_t offset);

@@ -8,6 +8,7 @@
 #include "catalog/internal_parts.h"
 #include "catalog/queries.h"
 #include "deed/limits.h"
+#include "feed/version_finder.h"
 #include "format/shard_name.h"
 #include "gc/erasure.h"
 #include "node/node_components.h"
@@ -37,6 +38,28 @@ Task<Result<size_t>> WakeRetainingShards(NodeComponents& node, TimePoint deadlin
       node.runtime, shards.size(), kMaxWakesInFlight,
       [&](size_t index) { return node.views.WakeShard(shards[index], deadline); }));
   co_return shards.size();
+}
+
+Task<Result<ResolvedParts>> ResolveAtRevision(NodeComponents& node, ResolveRequest request,
+                                              TimePoint deadline, MemoryReservation* memory) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const auto versions,
+      co_await FindVersions(node.runtime, node.follower_lister, request, deadline));
+  ResolveRequest present{request.namespace_name, {}, request.timeout};
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < versions.size(); ++index) {
+    if (versions[index]) {
+      present.parts.push_back({request.parts[index].name, versions[index]});
+      indexes.push_back(index);
+    }
+  }
+  DEED_CO_ASSIGN_OR_RETURN(ResolvedParts found, co_await node.resolver.ResolveParts(
+                                                    std::move(present), deadline, memory));
+  ResolvedParts parts(versions.size());
+  for (size_t index = 0; index < found.size(); ++index) {
+    parts[indexes[index]] = std::move(found[index]);
+  }
+  co_return parts;
 }
 
 size_t CountRetainedParts(const PartTable& parts) {
@@ -157,6 +180,10 @@ Task<> NodeCore::HandOverNamespaces(TimePoint deadline) {
   }
 }
 
+Task<Result<ShardDrops>> NodeCore::ReadDrops(std::string namespace_name, TimePoint deadline) {
+  return RunUntilClosed(components_->revisions.ReadDrops(std::move(namespace_name), deadline));
+}
+
 Task<Result<bool>> NodeCore::HasReference(PartRequest request) {
   DEED_CO_ASSIGN_OR_RETURN(
       const PartPointer part,
@@ -195,9 +222,13 @@ Task<Status> NodeCore::AdmitRequest(FlowKey key, TimePoint deadline,
                                                    std::move(has_caller_left));
 }
 
-Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller) {
+Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller,
+                                       const pb::DropFence* drop_fence) {
   DEED_CO_ASSIGN_OR_RETURN(EncodedTransaction encoded, EncodeTransaction(transaction.mutations));
   encoded.caller = caller;
+  if (drop_fence != nullptr) {
+    *encoded.operation.mutable_drop_fence() = *drop_fence;
+  }
   transaction.mutations = std::vector<Mutation>();  // Frees them while they are in the CPU's cache.
   if (transaction.min_try_time_ms) {
     encoded.operation.set_min_try_time_ms(*transaction.min_try_time_ms);
@@ -257,6 +288,20 @@ Task<Result<Part>> NodeCore::Resolve(PartRequest request, bool needs_reference) 
   PartSelector selector{request.name, request.version};
   DEED_CO_RETURN_IF_ERROR(ValidateSelector(selector));
   const TimePoint deadline = GetDeadline(request.timeout);
+  if (!request.revision.empty()) {
+    const ResolveRequest query{
+        request.namespace_name, {selector}, request.timeout, request.revision};
+    DEED_CO_ASSIGN_OR_RETURN(
+        const auto versions,
+        co_await RunUntilClosed(
+            FindVersions(components_->runtime, components_->follower_lister, query, deadline)));
+    if (!versions.front()) {
+      co_return MakeError(StatusCode::kNotFound,
+                          "part {} does not exist in that revision of namespace {}",
+                          QuoteText(request.name), QuoteText(request.namespace_name));
+    }
+    selector.version = request.version = versions.front();
+  }
   Task<Result<PartPointer>> resolve =
       needs_reference
           ? components_->sharded_reader.ResolveReferenced(request.namespace_name, request.name,
@@ -286,7 +331,9 @@ Task<Result<ResolvedParts>> NodeCore::ResolveParts(ResolveRequest request,
   }
   const TimePoint deadline = GetDeadline(request.timeout);
   co_return co_await RunUntilClosed(
-      components_->resolver.ResolveParts(std::move(request), deadline, memory));
+      request.revision.empty()
+          ? components_->resolver.ResolveParts(std::move(request), deadline, memory)
+          : ResolveAtRevision(*components_, std::move(request), deadline, memory));
 }
 
 Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptions options,
@@ -299,9 +346,8 @@ Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptio
 
 Task<Result<ChangePage>> NodeCore::ReadChanges(ChangeRequest request, MemoryReservation* memory) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
-  co_return co_await RunUntilClosed(components_->change_reader.ReadChanges(
-      std::move(request.namespace_name), std::move(request.after), GetDeadline(request.timeout),
-      memory));
+  co_return co_await RunUntilClosed(
+      components_->change_reader.ReadChanges(request, GetDeadline(request.timeout), memory));
 }
 
 Task<Result<NamespacePage>> NodeCore::ListNamespaces(ListOptions options, TimePoint deadline) {

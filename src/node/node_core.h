@@ -51,10 +51,10 @@ class NodeCore {
   // See AdmissionController::AdmitClientRequest.
   Task<Status> AdmitRequest(FlowKey key, TimePoint deadline, std::function<bool()> has_caller_left);
 
-  // For a restore. It is refused without a `mutation_index` if it violates `fence` (S101).
-  Task<Result<Outcome>> CommitWithDropFence(Transaction transaction, const pb::DropFence& fence);
   // If `caller` is set, the operation is sent only while it waits (S92).
-  Task<Result<Outcome>> Commit(Transaction transaction, Caller* caller = nullptr);
+  // If it violates `drop_fence`, it is refused without a `mutation_index` (S101).
+  Task<Result<Outcome>> Commit(Transaction transaction, Caller* caller = nullptr,
+                               const pb::DropFence* drop_fence = nullptr);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   // The same, for a caller that certainly names the home. It searches no other namespace.

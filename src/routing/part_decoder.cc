@@ -13,16 +13,26 @@ Result<std::shared_ptr<const PartLocations>> DecodeLocations(const pb::Content& 
   return std::make_shared<const PartLocations>(std::move(files), content.spans());
 }
 
+Attributes GetPartAttributes(const pb::Part& part) {
+  Attributes attributes;
+  for (const pb::Attribute& attribute : part.attributes()) {
+    attributes.emplace(attribute.key(), attribute.value());
+  }
+  return attributes;
+}
+
 }  // namespace
 
-PartInfo GetPartInfo(const pb::Part& part) {
-  return {.name = part.name(),
-          .version = FormatVersion(part.version()),
-          .owner = part.owner(),
-          .operation_id = {CopyBytes<16>(part.operation_id())},
-          .manifest_id = EncodeHex(part.content().manifest_id()),
-          .size = part.content().size(),
-          .commit_time_ms = part.commit_time_ms()};
+PartInfo GetPartInfo(const pb::Part& part, bool includes_attributes) {
+  return {
+      .name = part.name(),
+      .version = FormatVersion(part.version()),
+      .owner = part.owner(),
+      .operation_id = {CopyBytes<16>(part.operation_id())},
+      .manifest_id = EncodeHex(part.content().manifest_id()),
+      .size = part.content().size(),
+      .commit_time_ms = part.commit_time_ms(),
+      .attributes = includes_attributes ? std::optional(GetPartAttributes(part)) : std::nullopt};
 }
 
 PartInfo GetSerializedPartInfo(const SerializedPart& part) {
@@ -49,9 +59,7 @@ Result<Part> PartDecoder::Decode(const std::string& namespace_name,
   for (const pb::File& file : part.locations->files.files()) {
     part.files.push_back({file.path(), GetFileSize(file)});
   }
-  for (const pb::Attribute& attribute : stored.attributes()) {
-    part.attributes.emplace(attribute.key(), attribute.value());
-  }
+  part.attributes = GetPartAttributes(stored);
   return part;
 }
 

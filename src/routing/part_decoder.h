@@ -12,7 +12,7 @@
 
 namespace deed {
 
-PartInfo GetPartInfo(const pb::Part& part);
+PartInfo GetPartInfo(const pb::Part& part, bool includes_attributes = false);
 // The same without decoding the part first.
 PartInfo GetSerializedPartInfo(const SerializedPart& part);
 

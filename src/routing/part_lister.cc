@@ -1,7 +1,6 @@
 #include "routing/part_lister.h"
 
 #include <algorithm>
-#include <iterator>
 #include <set>
 #include <utility>
 
@@ -60,7 +59,9 @@ Task<Result<PartPage>> PartLister::ListPage(std::string namespace_name, ListOpti
       .is_truncated = reply.is_truncated(),
       .common_prefixes = {reply.common_prefixes().begin(), reply.common_prefixes().end()}};
   page.parts.reserve(reply.parts().size());
-  std::ranges::transform(reply.parts(), std::back_inserter(page.parts), GetPartInfo);
+  for (const pb::Part& part : reply.parts()) {
+    page.parts.push_back(GetPartInfo(part, list.includes_attributes()));
+  }
   SetPageTokens(codec, list, revision, page);
   co_return page;
 }

@@ -80,7 +80,22 @@ Task<Result<RevisionFinder::History>> RevisionFinder::QueryShards(const std::str
   DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, replies.size() - 1,
                                                  kMaxTimelineReadsInFlight,
                                                  [&](size_t index) { return ask(index + 1); }));
-  co_return History{.root = replies[0], .views = GroupViews(replies)};
+  co_return History{
+      .root = replies[0], .views = GroupViews(replies), .replies = std::move(replies)};
+}
+
+Task<Result<ShardDrops>> RevisionFinder::ReadDrops(std::string namespace_name, TimePoint deadline) {
+  pb::ViewQuery query;
+  query.set_reads_drop_history(true);
+  DEED_CO_ASSIGN_OR_RETURN(const History history,
+                           co_await QueryShards(namespace_name, query, deadline));
+  ShardDrops drops;
+  drops.fence.set_namespace_name(namespace_name);
+  for (const pb::ShardReply& reply : history.replies) {
+    drops.fence.add_indexes(reply.position().index());
+    drops.histories.push_back(reply.drop_history());
+  }
+  co_return drops;
 }
 
 Task<Result<ViewList>> RevisionFinder::ListViews(std::string namespace_name, TimePoint deadline) {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/names.h"
 #include "base/numbers.h"
 #include "server/access_control.h"
 #include "server/error_encoding.h"
@@ -14,6 +15,25 @@ std::optional<std::string_view> ApiRequest::FindHeader(std::string_view header_n
 
 std::optional<std::string> ApiRequest::FindParameter(std::string_view parameter_name) const {
   return std::optional<std::string>(target.FindParameter(parameter_name));
+}
+
+Result<bool> ApiRequest::GetBooleanParameter(std::string_view parameter_name) const {
+  const std::string_view text = target.FindParameter(parameter_name).value_or("false");
+  if (text != "true" && text != "false") {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "query parameter {} must be true or false, not {}", parameter_name,
+                     QuoteText(text));
+  }
+  return text == "true";
+}
+
+Result<std::string> ApiRequest::GetTokenParameter(std::string_view parameter_name) const {
+  const std::optional<std::string> text = FindParameter(parameter_name);
+  if (text == "") {
+    return MakeError(StatusCode::kInvalidArgument, "parameter {} must not be empty",
+                     parameter_name);
+  }
+  return text.value_or("");
 }
 
 Result<uint64_t> ApiRequest::GetIntegerParameter(std::string_view parameter_name,

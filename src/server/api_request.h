@@ -51,6 +51,11 @@ struct ApiRequest {
   std::optional<std::string> FindParameter(std::string_view parameter_name) const;
   Result<uint64_t> GetIntegerParameter(std::string_view parameter_name, uint64_t default_value,
                                        uint64_t min_value, uint64_t max_value) const;
+  // Returns false for an absent parameter.
+  Result<bool> GetBooleanParameter(std::string_view parameter_name) const;
+  // For a revision or a page token. It is empty only if it is absent, so that an unset variable of
+  // the client does not select the current instant.
+  Result<std::string> GetTokenParameter(std::string_view parameter_name) const;
   EventLoop& GetLoop() const { return exchange.GetLoop(); }
   Duration GetElapsedTime() const { return GetLoop().GetTime() - start_time; }
   TimePoint GetDeadline() const { return context.service.GetDeadline(timeout); }

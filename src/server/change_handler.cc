@@ -10,7 +10,9 @@ Task<Status> HandleReadChanges(ApiRequest& request) {
     co_return MakeError(StatusCode::kInvalidArgument,
                         "after is empty; omit it to start at the current revision");
   }
-  const ChangeRequest query{request.namespace_name, after.value_or(""), request.timeout};
+  ChangeRequest query{request.namespace_name, after.value_or(""), request.timeout};
+  DEED_CO_ASSIGN_OR_RETURN(query.include_attributes,
+                           request.GetBooleanParameter("include_attributes"));
   DEED_CO_ASSIGN_OR_RETURN(ChangePage page,
                            co_await request.RunInterruptibly(
                                request.context.service.ReadChanges(query, request.memory)));

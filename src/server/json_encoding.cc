@@ -11,13 +11,17 @@ namespace deed {
 namespace {
 
 Json EncodePartInfo(const PartInfo& info) {
-  return {{"name", info.name},
-          {"version", info.version},
-          {"owner", info.owner},
-          {"operation_id", info.operation_id.ToString()},
-          {"manifest_id", info.manifest_id},
-          {"size", info.size},
-          {"commit_time_ms", info.commit_time_ms}};
+  Json json = {{"name", info.name},
+               {"version", info.version},
+               {"owner", info.owner},
+               {"operation_id", info.operation_id.ToString()},
+               {"manifest_id", info.manifest_id},
+               {"size", info.size},
+               {"commit_time_ms", info.commit_time_ms}};
+  if (info.attributes) {
+    json["attributes"] = EncodeAttributes(*info.attributes);
+  }
+  return json;
 }
 
 Json EncodeMember(const MemberStatus& member) {

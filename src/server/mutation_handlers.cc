@@ -75,13 +75,7 @@ Result<Put> ParsePut(const ApiRequest& request) {
   DEED_RETURN_IF_ERROR(ValidateName("part name", request.name, kMaxPartNameBytes));
   Put put{.namespace_name = request.namespace_name, .name = request.name};
   DEED_ASSIGN_OR_RETURN(put.if_version, GetExpectedVersion(request));
-  const std::string overwrite = request.FindParameter("overwrite").value_or("false");
-  if (overwrite != "true" && overwrite != "false") {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "query parameter overwrite must be true or false, not {}",
-                     QuoteText(overwrite));
-  }
-  put.overwrite = overwrite == "true";
+  DEED_ASSIGN_OR_RETURN(put.overwrite, request.GetBooleanParameter("overwrite"));
   const std::optional<std::string_view> if_none_match = request.FindHeader("If-None-Match");
   if (if_none_match.value_or("*") != "*") {
     return MakeError(StatusCode::kInvalidArgument, "If-None-Match of a publish must be *");

@@ -13,16 +13,13 @@ namespace {
 constexpr std::chrono::milliseconds kScrapeStoreTimeout = 2s;
 
 Result<ListOptions> ParseListOptions(const ApiRequest& request) {
-  for (const char* name : {"page_token", "revision"}) {
-    if (request.FindParameter(name) == "") {
-      return MakeError(StatusCode::kInvalidArgument, "parameter {} must not be empty", name);
-    }
-  }
   ListOptions options{.prefix = request.FindParameter("prefix").value_or(""),
                       .start_after = request.FindParameter("start_after").value_or(""),
-                      .delimiter = request.FindParameter("delimiter").value_or(""),
-                      .page_token = request.FindParameter("page_token").value_or(""),
-                      .revision = request.FindParameter("revision").value_or("")};
+                      .delimiter = request.FindParameter("delimiter").value_or("")};
+  DEED_ASSIGN_OR_RETURN(options.page_token, request.GetTokenParameter("page_token"));
+  DEED_ASSIGN_OR_RETURN(options.revision, request.GetTokenParameter("revision"));
+  DEED_ASSIGN_OR_RETURN(options.include_attributes,
+                        request.GetBooleanParameter("include_attributes"));
   DEED_ASSIGN_OR_RETURN(options.limit,
                         request.GetIntegerParameter("limit", options.limit, 1, kMaxListLimit));
   return options;

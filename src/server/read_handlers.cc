@@ -55,14 +55,16 @@ Task<Status> StreamResponse(ApiRequest& request, const Part& part, ReadPlan plan
 Task<Result<SharedPart>> ResolvePart(ApiRequest& request, bool may_use_cache = true) {
   NodeService& service = request.context.service;
   const std::optional<std::string> version = request.FindParameter("version");
+  DEED_CO_ASSIGN_OR_RETURN(const std::string revision, request.GetTokenParameter("revision"));
   SharedPart part;
-  if (version && may_use_cache) {
+  if (version && revision.empty() && may_use_cache) {
     part = service.FindCachedPart({request.namespace_name, request.name, *version},
                                   request.memory.account());
   }
   if (part == nullptr) {
     Result<SharedPart> resolved = co_await service.ResolveShared(
-        {request.namespace_name, request.name, version, request.timeout}, request.memory.account());
+        {request.namespace_name, request.name, version, request.timeout, revision},
+        request.memory.account());
     request.RecordResolveLatency();
     DEED_CO_ASSIGN_OR_RETURN(part, std::move(resolved));
   }

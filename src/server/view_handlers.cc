@@ -40,6 +40,12 @@ Task<Status> HandleListViews(ApiRequest& request) {
   };
   DEED_CO_ASSIGN_OR_RETURN(std::shared_ptr<ViewList> list,
                            co_await request.FetchReserved<ViewList>(fetch_list));
+  // Whoever has the id of a view can release it. A reader gets only the ids of its own views.
+  if (!request.scope->Permits(Permission::kWrite, request.namespace_name)) {
+    for (View& view : list->views) {
+      view.id.clear();
+    }
+  }
   const size_t entry_count = list->views.size() + list->drops.size();
   co_return co_await request.RespondWithEntries(std::move(list), entry_count);
 }

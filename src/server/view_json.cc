@@ -46,7 +46,9 @@ Json EncodeRelease(const ViewRequest& request, bool was_open) {
 }
 
 Json EncodeRestoreBody(const RestoreRequest& request) {
-  Json json = {{"keep_existing", request.keeps_existing}, {"dry_run", request.is_dry_run}};
+  Json json = {{"keep_existing", request.keeps_existing},
+               {"dry_run", request.is_dry_run},
+               {"restart", request.restarts}};
   const std::string before = request.before ? request.before->ToString() : "";
   for (const auto& [key, value] : {std::pair("to_namespace", &request.to_namespace),
                                    {"before", &before},
@@ -56,9 +58,6 @@ Json EncodeRestoreBody(const RestoreRequest& request) {
     if (!value->empty()) {
       json[key] = *value;
     }
-  }
-  if (request.restarts) {  // A node of version 0.3.0 rejects the field.
-    json["restart"] = true;
   }
   if (request.time_ms) {
     json["time_ms"] = *request.time_ms;

@@ -326,8 +326,14 @@ Task<Result<CollectorStatus>> NodeService::GetCollectorStatus(TimePoint deadline
 
 Task<Status> NodeService::ReservePage(const ListOptions& options, MemoryReservation& memory,
                                       TimePoint deadline) const {
+  const size_t attribute_bytes =
+      options.include_attributes
+          ? std::min(std::min(options.limit, kMaxListLimit) * kMaxAttributeBytes,
+                     kMaxPageAttributeBytes)
+          : 0;
   return memory.Resize(runtime(), MemoryClass::kMessage,
-                       std::min(options.limit, kMaxListLimit) * kListEntryBytes, deadline);
+                       std::min(options.limit, kMaxListLimit) * kListEntryBytes + attribute_bytes,
+                       deadline);
 }
 
 PartResolver NodeService::CreateResolver() {

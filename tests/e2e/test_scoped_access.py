@@ -63,7 +63,7 @@ def test_every_route_of_a_namespace_refuses_another_scope(pool):
         response = get_client(pool, "writer").request(method, format_path("hidden", *suffix), body)
         assert response.status == 403, (method, suffix, response.body)
         assert 'namespace "hidden"' in response.json["message"]
-        if method != "GET" and suffix not in (["reads"], ["resolves"]):
+        if method != "GET" and suffix[:1] not in (["reads"], ["resolves"], ["views"]):
             get_client(pool, "reader").request(method, format_path("own", *suffix), body).expect(
                 403
             )
@@ -73,7 +73,7 @@ def test_every_route_of_a_namespace_refuses_another_scope(pool):
 def test_an_exact_name_grants_no_longer_name(pool):
     client = get_client(pool, "exact")
     for namespace, status in [("own", 200), ("own-2", 403), ("shared", 403)]:
-        client.request("POST", format_path(namespace, "views")).expect(status)
+        client.request("POST", format_path(namespace, "uploads"), create_tar(FILES)).expect(status)
         get_bucket(pool, "exact", namespace).request("POST", "key", uploads="").expect(status)
     for namespace, status in [("own", 200), ("own-2", 403), ("private", 403)]:
         client.request("GET", format_path(namespace, "parts")).expect(status)
@@ -86,6 +86,17 @@ def test_an_exact_name_grants_no_longer_name(pool):
     ]:
         page = client.request("GET", "/v1/namespaces", **query).expect(200).json
         assert page["namespaces"] == expected_names
+
+
+def test_a_reader_holds_views_and_learns_no_other_id(pool):
+    writer, reader = get_client(pool, "writer"), get_client(pool, "reader")
+    path = format_path("own", "views")
+    view_id = reader.request("POST", path).expect(200).json["view_id"]
+    for client, expected_id in ((writer, view_id), (reader, "")):
+        views = client.request("GET", path).expect(200).json["views"]
+        assert [view["view_id"] for view in views] == [expected_id]
+    reader.request("POST", f"{path}/{view_id}").expect(200)
+    assert reader.request("DELETE", f"{path}/{view_id}").expect(200).json["was_open"]
 
 
 def test_a_scope_permits_its_own_namespaces(pool):

@@ -3,25 +3,29 @@
 import itertools
 import json
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Literal
 
 from ._connection import Request, format_path
 from ._failover import Try
 from .parts import CommonPrefix, Part, PartInfo, decode_part, decode_part_info
 
 
-def resolve_part(current: Try, namespace: str, name: str, version: str | None) -> Part:
+def resolve_part(
+    current: Try, namespace: str, name: str, version: str | None, revision: str | None = None
+) -> Part:
     def decode_reply(body: Any) -> Part | None:
         is_same_name = (body["namespace"], body["name"]) == (namespace, name)
         is_answer = is_same_name and version in (None, body["version"])
         return decode_part(namespace, body) if is_answer else None
 
-    request = Request("GET", format_path(namespace, "parts", name), {"version": version})
+    request = Request(
+        "GET", format_path(namespace, "parts", name), {"version": version, "revision": revision}
+    )
     return current.request_result(request, decode_reply)
 
 
 def resolve_parts(
-    current: Try, namespace: str, selectors: list[tuple[str, str | None]]
+    current: Try, namespace: str, selectors: list[tuple[str, str | None]], revision: str | None
 ) -> list[Part | None]:
     def is_answer(selector: tuple[str, str | None], body: Any) -> bool:
         name, version = selector
@@ -38,7 +42,7 @@ def resolve_parts(
 
     entries = [{"name": name, "version": version} for name, version in selectors]
     body = json.dumps({"parts": entries}).encode()
-    request = Request("POST", format_path(namespace, "resolves"), body=body)
+    request = Request("POST", format_path(namespace, "resolves"), {"revision": revision}, body=body)
     return current.request_result(request, decode_reply)
 
 
@@ -54,6 +58,7 @@ class ListQuery:
     limit: int
     delimiter: str | None = None
     revision: str | None = None
+    include_attributes: Literal["true"] | None = None
 
     def decode_namespaces(self, page: Any) -> tuple[list[str], bool] | None:
         names = page["namespaces"]
@@ -63,7 +68,10 @@ class ListQuery:
         self, namespace: str, page: Any
     ) -> tuple[list[PartInfo | CommonPrefix], bool] | None:
         entries: list[PartInfo | CommonPrefix] = []
-        entries += (decode_part_info(namespace, entry) for entry in page["parts"])
+        entries += (
+            decode_part_info(namespace, entry, bool(self.include_attributes))
+            for entry in page["parts"]
+        )
         suffixes = (entry.name.removeprefix(self.prefix) for entry in entries)
         if self.delimiter and any(self.delimiter in suffix for suffix in suffixes):
             return None

@@ -31,13 +31,15 @@ class ChangePage:
     changes: tuple[Change, ...]
 
 
-def request_changes(current: Try, namespace: str, after: str, wait_s: float) -> ChangePage:
+def request_changes(
+    current: Try, namespace: str, after: str, wait_s: float, include_attributes: bool
+) -> ChangePage:
     """Waits for the first change for `wait_s`, or for the timeout of the try if that is less."""
 
     def decode_change(entry: Any) -> Change:
         return Change(
             entry["operation_id"],
-            tuple(decode_part_info(namespace, part) for part in entry["added"]),
+            tuple(decode_part_info(namespace, part, include_attributes) for part in entry["added"]),
             tuple(RemovedPart(part["name"], part["version"]) for part in entry["removed"]),
         )
 
@@ -50,4 +52,6 @@ def request_changes(current: Try, namespace: str, after: str, wait_s: float) -> 
 
     timeout_ms = round(1000 * min(wait_s, current.timeout_s))
     query = {"after": after, "timeout_ms": str(timeout_ms)}
+    if include_attributes:
+        query["include_attributes"] = "true"
     return current.send(Request("GET", format_path(namespace, "changes"), query), read_page)

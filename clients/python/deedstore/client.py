@@ -6,7 +6,7 @@ import io
 import os
 import ssl
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import IO, Any, BinaryIO, Self
 
@@ -23,7 +23,7 @@ from ._transaction import Transaction, release_uploads, stage_archive
 from ._view_calls import ViewCalls
 from .changes import ChangePage, request_changes
 from .errors import DeedError, create_error
-from .mutations import Mutation, Upload
+from .mutations import Mutation, Put, Upload
 from .operation_ids import create_aligned_id, create_transaction_id
 from .outcomes import Outcome
 from .parts import CommonPrefix, FileRange, Part, PartInfo
@@ -83,9 +83,20 @@ class Client(ViewCalls):
         *,
         if_version: str | None = None,
         overwrite: bool = False,
+        attributes: Mapping[str, str | bytes] | None = None,
         operation_id: str | None = None,
     ) -> Outcome:
         """Streams a part and binds its name; by default only if the name is absent."""
+        if attributes:  # Only a transaction has a field for them.
+            put = Put(
+                namespace,
+                name,
+                files,
+                if_version=if_version,
+                overwrite=overwrite,
+                attributes=attributes,
+            )
+            return self.commit([put], operation_id=operation_id)
         operation_id = create_aligned_id(namespace, name) if operation_id is None else operation_id
         headers = {"Idempotency-Key": operation_id}
         if if_version is not None:
@@ -136,9 +147,13 @@ class Client(ViewCalls):
         request = Request("DELETE", format_path(home_namespace, "operations", operation_id))
         return self._request_outcome(request, home_namespace, operation_id)
 
-    def resolve(self, namespace: str, name: str, *, version: str | None = None) -> Part:
-        """Returns the current version of a part, or a retained `version`."""
-        return self._failover.call(lambda current: resolve_part(current, namespace, name, version))
+    def resolve(
+        self, namespace: str, name: str, *, version: str | None = None, revision: str | None = None
+    ) -> Part:
+        """Returns the current version of a part, a retained `version`, or that of a `revision`."""
+        return self._failover.call(
+            lambda current: resolve_part(current, namespace, name, version, revision)
+        )
 
     def list_namespaces(
         self, *, prefix: str = "", start_after: str = "", page_size: int = 1000
@@ -154,10 +169,13 @@ class Client(ViewCalls):
                 return
             query.start_after = names[-1]
 
-    def resolve_parts(self, namespace: str, parts: Iterable[str | PartInfo]) -> list[Part | None]:
+    def resolve_parts(
+        self, namespace: str, parts: Iterable[str | PartInfo], *, revision: str | None = None
+    ) -> list[Part | None]:
         """Resolves names, or the versions of listed parts, up to 5,000 in each request.
 
         None is proven absence. The current versions of several names need not be of one instant.
+        With a `revision`, pass only names.
         """
         if isinstance(parts, str):
             raise TypeError("parts must be an iterable of names, not one str")
@@ -167,7 +185,9 @@ class Client(ViewCalls):
         resolved: list[Part | None] = []
         batch_size = 5000
         while batch := selectors[len(resolved) : len(resolved) + batch_size]:
-            run_try = functools.partial(resolve_parts, namespace=namespace, selectors=batch)
+            run_try = functools.partial(
+                resolve_parts, namespace=namespace, selectors=batch, revision=revision
+            )
             try:
                 resolved += self._failover.call(run_try)
             except DeedError as error:
@@ -189,6 +209,7 @@ class Client(ViewCalls):
         start_after: str = "",
         page_size: int = 1000,
         revision: str | None = None,
+        include_attributes: bool = False,
     ) -> Iterator[PartInfo]:
         """Yields the parts of one instant in byte order of their names.
 
@@ -202,6 +223,7 @@ class Client(ViewCalls):
             start_after=start_after,
             page_size=page_size,
             revision=revision,
+            include_attributes=include_attributes,
         )
         return (entry for entry in entries if isinstance(entry, PartInfo))
 
@@ -214,9 +236,11 @@ class Client(ViewCalls):
         start_after: str = "",
         page_size: int = 1000,
         revision: str | None = None,
+        include_attributes: bool = False,
     ) -> Iterator[PartInfo | CommonPrefix]:
         """Like `list_parts`, but groups the names that contain `delimiter` after `prefix`."""
         query = ListQuery(prefix, start_after, page_size, delimiter, revision)
+        query.include_attributes = "true" if include_attributes else None
         path = format_path(namespace, "parts")
         decode = functools.partial(query.decode_entries, namespace)
         while True:
@@ -226,7 +250,9 @@ class Client(ViewCalls):
                 return
             query.start_after = entries[-1].name
 
-    def read_changes(self, namespace: str, after: str, *, wait_s: float = 0) -> ChangePage:
+    def read_changes(
+        self, namespace: str, after: str, *, wait_s: float = 0, include_attributes: bool = False
+    ) -> ChangePage:
         """Returns the next transactions after a revision, and waits up to `wait_s` for the first.
 
         After `expired`, list the parts again, and continue from the revision of that listing.
@@ -236,18 +262,23 @@ class Client(ViewCalls):
         deadline = time.monotonic() + wait_s
 
         def run_try(current: Try) -> ChangePage:
-            return request_changes(current, namespace, after, max(0, deadline - time.monotonic()))
+            remaining_s = max(0, deadline - time.monotonic())
+            return request_changes(current, namespace, after, remaining_s, include_attributes)
 
         while not (page := self._failover.call(run_try)).changes and time.monotonic() < deadline:
             after = page.revision
         return page
 
-    def watch(self, namespace: str, after: str | None = None) -> Iterator[ChangePage]:
+    def watch(
+        self, namespace: str, after: str | None = None, *, include_attributes: bool = False
+    ) -> Iterator[ChangePage]:
         """Yields pages of changes without end, by default from the instant of this call."""
 
         def iterate_pages(revision: str) -> Iterator[ChangePage]:
             while True:
-                page = self.read_changes(namespace, revision, wait_s=float("inf"))
+                page = self.read_changes(
+                    namespace, revision, wait_s=float("inf"), include_attributes=include_attributes
+                )
                 yield page
                 revision = page.revision
 

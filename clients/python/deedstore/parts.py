@@ -1,7 +1,7 @@
 """Descriptions of committed parts."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from typing import Any
 
 
@@ -17,13 +17,15 @@ class PartInfo:
     manifest_id: str
     size: int
     commit_time_ms: int
+    attributes: Mapping[str, str | bytes] | None = field(default=None, kw_only=True, hash=False)
+    """None from a listing or the feed, unless the call has `include_attributes`."""
 
 
 @dataclass(frozen=True)
 class Part(PartInfo):
     files: Mapping[str, int]
     """The size of each file, by path."""
-    attributes: Mapping[str, str | bytes]
+    attributes: Mapping[str, str | bytes] = field(kw_only=True)
     """A value is `bytes` only if it is not UTF-8."""
 
 
@@ -43,19 +45,30 @@ class CommonPrefix:
     name: str
 
 
-_ENTRY_FIELD_NAMES = [field.name for field in fields(PartInfo)][1:]
+_ENTRY_FIELD_NAMES = [each.name for each in fields(PartInfo) if not each.kw_only][1:]
 
 
-def decode_part_info(namespace: str, entry: dict[str, Any]) -> PartInfo:
-    return PartInfo(namespace, **{name: entry[name] for name in _ENTRY_FIELD_NAMES})
+def _decode_attributes(attributes: dict[str, Any]) -> dict[str, str | bytes]:
+    return {
+        key: value if isinstance(value, str) else bytes.fromhex(value["hex"])
+        for key, value in attributes.items()
+    }
+
+
+def decode_part_info(
+    namespace: str, entry: dict[str, Any], include_attributes: bool = False
+) -> PartInfo:
+    return PartInfo(
+        namespace,
+        **{name: entry[name] for name in _ENTRY_FIELD_NAMES},
+        attributes=_decode_attributes(entry["attributes"]) if include_attributes else None,
+    )
 
 
 def decode_part(namespace: str, body: dict[str, Any]) -> Part:
     return Part(
-        **vars(decode_part_info(namespace, body)),
+        namespace,
+        **{name: body[name] for name in _ENTRY_FIELD_NAMES},
         files={file["path"]: file["size"] for file in body["files"]},
-        attributes={
-            key: value if isinstance(value, str) else bytes.fromhex(value["hex"])
-            for key, value in body.get("attributes", {}).items()
-        },
+        attributes=_decode_attributes(body.get("attributes", {})),
     )
