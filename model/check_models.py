@@ -43,6 +43,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "copy_sources.pml": [[]],
     "backup.pml": [[]],
     "import.pml": [[]],
+    "restore_progress.pml": [["SCENARIO_UNDO"], ["SCENARIO_STATES"]],
     "repeated_segments.pml": [[]],
     "restored_writer.pml": [[]],
     "zonal_slot.pml": [["SCENARIO_FALLBACK"], ["SCENARIO_RESTORE"]],

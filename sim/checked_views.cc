@@ -14,11 +14,12 @@
 #include "runtime/combinators.h"
 #include "service/restore.h"
 #include "sim/checked_reader.h"
+#include "sim/restore_race.h"
 
 namespace deed::sim {
 namespace {
 
-constexpr size_t kMaxRestoreCount = 6;  // In one simulation.
+constexpr size_t kMaxRestoreCount = 10;  // In one simulation. A race counts twice.
 
 Task<Result<Upload>> StageCopy(SimNode& node, Part part, Duration timeout) {
   DEED_CO_ASSIGN_OR_RETURN(FileMap files, co_await node.ReadFiles(std::move(part), timeout));
@@ -92,6 +93,8 @@ Task<> CheckedViews::RunRandomCall(std::string namespace_name, std::chrono::mill
   } else if (may_restore && random_.DrawBool(0.2)) {
     co_await (random_.DrawBool(0.7) ? UndoDrop(timeout)
                                     : RestoreListing(std::move(namespace_name), timeout));
+  } else if (may_restore && random_.DrawBool(0.1)) {
+    co_await RunRestoreRace(context_, node_, timeout);
   } else if (may_write && (open_views.empty() || random_.DrawBool(0.15))) {
     co_await OpenView(std::move(namespace_name), timeout);
   } else if (!open_views.empty()) {

@@ -11,7 +11,7 @@ That is also so if they share an `Idempotency-Key`.
 
 **Cost.** One more resolve for each such request. Restores of different prefixes into one target commit their first transactions one at a time.
 
-**Open.** With `keep_existing`, two concurrent calls with one key both succeed, since each overwrites the marker of the call. A condition on that marker is untried.
-`RestoreTest.KnownBugConcurrentRestoresThatKeepExistingPartsShareAKey` is expected to fail.
+**Later.** With `keep_existing`, two concurrent calls with one key still both succeeded, since each overwrote the marker of the call. The [runs](../restore-progress.md) that
+replaced the markers fixed that too; see `RestoreTest.OneOfTwoConcurrentRestoresWithOneKeyIsRejected`.
 
 **Test.** `RestoreTest.OneOfTwoConcurrentRestoresOfDifferentStatesFails`, and the script of this name.

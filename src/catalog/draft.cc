@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/drop_history.h"
 #include "catalog/internal_parts.h"
 #include "format/shard_name.h"
 
@@ -59,6 +60,10 @@ void Draft::DeferDrop(std::string prefix) {
   dropped_prefix_ = std::move(prefix);
 }
 
+void Draft::RecordDrop(std::string_view prefix) {
+  dropped_prefix_digests_.push_back(ComputeNameDigest(prefix));
+}
+
 void Draft::AddUndo(const std::string& operation_id, const std::string& prefix) {
   if (undo_ == nullptr) {
     undo_ = std::make_shared<pb::Undo>();
@@ -85,6 +90,9 @@ void Draft::MoveChangesTo(std::vector<Change>& changes, uint64_t time_ms, int ma
   AppendPurges(changes, time_ms, max_part_count);
   changes.emplace_back(CreateChange(time_ms)).header.set_last_index(last_index_);
   changes.back().undo = std::move(undo_);
+  for (const uint64_t digest : dropped_prefix_digests_) {
+    changes.back().header.add_dropped_prefix_digests(digest);
+  }
   if (dropped_prefix_) {
     DEED_CHECK(entries_.empty());
     pb::DropList& list = *changes.back().header.mutable_drop_list() = view_.parts.drop_list();

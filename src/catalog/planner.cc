@@ -104,6 +104,11 @@ class Planner {
       return Refusal{pb::Receipt::UPLOAD_LOST,
                      "an upload is unknown or was lost; stage it again and use a new operation id"};
     }
+    if (std::ranges::any_of(std::views::values(input_.namespaces),
+                            &NamespaceView::violates_drop_fence)) {
+      return Refusal{pb::Receipt::VERSION_MISMATCH,
+                     "the target of the restore has had a drop, a split or a join"};
+    }
     work_.SpendOnParts(operation_.mutations_size());
     for (int index = 0; index < operation_.mutations_size() && !work_.IsExceeded(); ++index) {
       MaybeRefusal refusal = ApplyMutation(index);
@@ -273,6 +278,7 @@ class Planner {
     if (MaybeRefusal refusal = CheckOwners(mutation, draft)) {
       return refusal;
     }
+    draft.RecordDrop(mutation.source_name());
     if (!mutation.is_permanent() && !draft.GetParts(mutation.source_name(), 0).empty()) {
       draft.AddUndo(operation_.operation_id(), mutation.source_name());
     }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "catalog/drop_history.h"
+
 namespace deed {
 namespace {
 
@@ -70,6 +72,15 @@ void Timeline::AddDispute(const pb::Timeline::Dispute& dispute) {
   merged.set_max_time_ms(std::max(known.max_time_ms(), dispute.max_time_ms()));
 }
 
+void Timeline::RecordDrops(const pb::Change& change) {
+  if (const int count = change.dropped_prefix_digests_size(); count > 0) {
+    pb::DropHistory drops;
+    drops.mutable_indexes()->Resize(count, change.last_index());
+    *drops.mutable_prefix_digests() = change.dropped_prefix_digests();
+    MergeDropHistory(drops, *message_.mutable_drops());
+  }
+}
+
 void Timeline::Merge(const pb::Timeline& later) {
   for (int entry = 0; entry < std::min(later.indexes_size(), later.times_ms_size()); ++entry) {
     Advance(later.indexes(entry), later.times_ms(entry),
@@ -79,6 +90,9 @@ void Timeline::Merge(const pb::Timeline& later) {
   RecordFutureTime(later.max_future_time_ms());
   if (later.has_dispute()) {
     AddDispute(later.dispute());
+  }
+  if (later.has_drops()) {
+    MergeDropHistory(later.drops(), *message_.mutable_drops());
   }
   if (later.has_clock_record()) {
     SetClockRecord(later.clock_record());

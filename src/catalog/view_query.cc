@@ -17,6 +17,9 @@ pb::Reply AnswerViewQuery(const NamespaceState& state, const pb::ViewQuery& quer
   std::optional<uint64_t> index;
   if (query.has_index()) {
     index = query.index();
+  } else if (query.reads_drop_history()) {
+    index = state.last_index();
+    *fields.mutable_drop_history() = state.timeline().message().drops();
   } else if (query.has_time_ms()) {
     index = state.timeline().FindIndex(query.time_ms());
   }

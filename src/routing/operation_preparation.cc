@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/names.h"
+#include "catalog/drop_history.h"
 #include "catalog/used_names.h"
 #include "format/shard_name.h"
 #include "runtime/combinators.h"
@@ -140,9 +141,14 @@ Preparation::Need Preparation::AddView(const std::string& name, const ShardLeade
     blocking_shard = shard;
     return Need::kStoredParts;
   }
+  const bool violates_drop_fence =
+      name == operation.drop_fence().namespace_name() &&
+      ViolatesDropFence(operation.drop_fence(), shard->control().number(),
+                        shard->state().timeline().message(),
+                        GetNamespaceLock(operation, name).scope());
   input.namespaces.try_emplace(name, shard->term(), session->log(), shard->state().part_table(),
                                shard->state().last_index(), shard->control().number(),
-                               shard->control().reserved_index());
+                               shard->control().reserved_index(), violates_drop_fence);
   return Need::kNothing;
 }
 

@@ -14,6 +14,9 @@ namespace deed {
 
 class NodeCore;
 
+// The most parts that a leader plans on its own thread.
+inline constexpr size_t kPartsPerRestoreTransaction = 1000;
+
 // Reads the files of `part`, which is replaced, and stages them again.
 using PartStager = std::function<Task<Result<Upload>>(const Part& part)>;
 
@@ -26,8 +29,9 @@ struct RestoreProgress {
 };
 
 // Implements Node::Restore. After `stop_time`, it returns as soon as it has processed a part.
-Task<Result<RestoreProgress>> RestoreParts(Runtime& runtime, NodeCore& core, PartStager stage_part,
-                                           RestoreRequest request, TimePoint stop_time,
-                                           SourceAccess source_access = SourceAccess::kWrite);
+Task<Result<RestoreProgress>> RestoreParts(
+    Runtime& runtime, NodeCore& core, PartStager stage_part, RestoreRequest request,
+    TimePoint stop_time, SourceAccess source_access = SourceAccess::kWrite,
+    size_t parts_per_transaction = kPartsPerRestoreTransaction);
 
 }  // namespace deed

@@ -1,19 +1,24 @@
 #include "service/restore_record.h"
 
-#include <absl/strings/numbers.h>
-
+#include <algorithm>
 #include <memory>
 #include <utility>
 #include <variant>
 
 #include "base/errors.h"
+#include "base/names.h"
+#include "catalog/token_codec.h"
 #include "data/part_encoder.h"
 #include "data/staged_upload.h"
-#include "node/node_core.h"
+#include "deed/limits.h"
 #include "runtime/hash.h"
+#include "service/part_iterator.h"
+#include "service/prefix_index.h"
 
 namespace deed {
 namespace {
+
+constexpr const char* kRunAttribute = "run";
 
 class EmptyUpload final : public StagedUpload {
  public:
@@ -27,171 +32,349 @@ class EmptyUpload final : public StagedUpload {
   StagedContent content_;
 };
 
+bool HaveSameRevision(const pb::RestoreRun& a, const pb::RestoreRun& b) {
+  return a.source_namespace() == b.source_namespace() &&
+         a.revision().SerializeAsString() == b.revision().SerializeAsString();
+}
+
+// In a split namespace, each search for the state at one time gives another revision.
+bool HaveSameState(const pb::RestoreRun& a, const pb::RestoreRun& b) {
+  return HaveSameRevision(a, b) || (a.source_namespace() == b.source_namespace() &&
+                                    !a.selector().empty() && a.selector() == b.selector());
+}
+
+pb::RestoreRun ExtendRun(pb::RestoreRun run, std::span<const PartInfo> parts, bool is_last) {
+  DEED_CHECK(!run.is_finished() && (is_last || !parts.empty()));
+  if (!parts.empty()) {
+    if (run.part_count() == 0) {
+      run.set_first_name_digest(ComputeNameDigest(parts.front().name));
+    }
+    run.set_last_name_digest(ComputeNameDigest(parts.back().name));
+    run.set_part_count(run.part_count() + parts.size());
+  }
+  run.set_is_finished(is_last);
+  return run;
+}
+
 }  // namespace
 
-RestoreRecord::RestoreRecord(NodeCore& core, const RestoreRequest& request)
-    : core_(core), request_(request), pool_id_(core.GetStatus().pool_id) {}
-
-Task<Result<std::optional<RestoreReport>>> RestoreRecord::FindEarlierPoint() {
-  DEED_CO_ASSIGN_OR_RETURN(std::optional<Part> part, co_await ResolveRecord(ComputePointName()));
-  point_version_ = part ? std::optional(part->info.version) : std::nullopt;
-  RestoreReport point;
-  if (!part || !absl::SimpleAtoi(part->attributes["expiry_time_ms"], &point.expiry_time_ms)) {
-    co_return std::optional<RestoreReport>();
-  }
-  point.revision = part->attributes["revision"];
-  co_return std::optional(std::move(point));
+std::string GetPoolIdBytes(const NodeCore& core) {
+  return DecodeHex(core.GetStatus().pool_id).value_or("");
 }
 
-Task<Status> RestoreRecord::ReadTargetMarker() {
-  DEED_CO_ASSIGN_OR_RETURN(const std::optional<Part> marker,
-                           co_await ResolveRecord(ComputeTargetMarkerName()));
-  target_marker_version_ = marker ? std::optional(marker->info.version) : std::nullopt;
-  replaces_target_marker_ = true;
+std::string FormatSelector(const RestoreRequest& request) {
+  if (request.before) {
+    return "before " + request.before->ToString();
+  }
+  return request.time_ms ? fmt::format("at {}", *request.time_ms) : "";
+}
+
+// The pool id keeps the records of a copied namespace from applying to another pool.
+RestoreRecord::RestoreRecord(Runtime& runtime, NodeCore& core, const RestoreRequest& request)
+    : runtime_(runtime),
+      core_(core),
+      request_(request),
+      pool_id_(GetPoolIdBytes(core)),
+      guard_name_(
+          "target-" +
+          EncodeHex(ViewBytes(ComputeSha256(pool_id_ + request.to_namespace)).substr(0, 16))),
+      run_name_(guard_name_ + "-" + EncodeHex(ViewBytes(runtime.GenerateBytes<8>()))),
+      last_name_(request.start_after),
+      names_{{ComputeNameDigest(request.start_after), request.start_after}} {}
+
+Task<Status> RestoreRecord::Load() {
+  PartIterator parts(runtime_, core_, kRestoreNamespace,
+                     {.prefix = guard_name_, .limit = kMaxListLimit, .include_attributes = true},
+                     request_.timeout);
+  guard_version_.reset();
+  runs_.clear();
+  while (parts.has_more_pages()) {
+    DEED_CO_ASSIGN_OR_RETURN(std::vector<PartInfo> page, co_await parts.TakePage());
+    for (PartInfo& part : page) {
+      Attributes attributes = std::move(part.attributes).value_or(Attributes());
+      if (part.name == guard_name_) {
+        guard_version_ = part.version;
+      } else if (pb::RestoreRun& run = runs_.emplace_back(part.name, part.version).run;
+                 !run.ParseFromString(attributes[kRunAttribute]) || run.sequence() == 0) {
+        co_return MakeError(StatusCode::kCorrupt, "part {} of namespace {} is not a restore's run",
+                            QuoteText(part.name), QuoteText(kRestoreNamespace));
+      }
+    }
+  }
+  std::ranges::sort(runs_, std::ranges::greater(), [](const StoredRun& stored) {
+    return std::pair(stored.run.sequence(), stored.run.part_count());
+  });
   co_return Status();
 }
 
-Task<Result<bool>> RestoreRecord::FindCallMarker() {
-  if (!request_.call_id || has_call_marker_) {
-    co_return false;
+std::optional<RestoreReport> RestoreRecord::FindEarlierPoint() const {
+  const std::string selector = FormatSelector(request_);
+  std::optional<RestoreReport> point;
+  for (const auto& [name, version, run] : runs_) {
+    const bool is_own = name == run_name_ ||
+                        (request_.call_id && run.call_id() == ViewBytes(request_.call_id->bytes));
+    if (!selector.empty() && run.selector() == selector &&
+        run.source_namespace() == request_.namespace_name &&
+        (is_own || (!point && !request_.restarts)) &&
+        HasPrefixWithDigest(request_.prefix, run.prefix_digest())) {
+      point = {.revision = EncodeRevision(run, request_.prefix),
+               .expiry_time_ms = run.expiry_time_ms()};
+    }
   }
-  DEED_CO_ASSIGN_OR_RETURN(std::optional<Part> marker,
-                           co_await ResolveRecord(ComputeCallMarkerName()));
-  if (!marker) {
-    co_return false;
-  }
-  // The first request of a call may select its state by a point, and the others by the revision.
-  bool is_same_state = marker->attributes["revision"] == request_.revision;
-  if (request_.revision.empty()) {
-    DEED_CO_ASSIGN_OR_RETURN(const auto point, co_await FindEarlierPoint());
-    is_same_state = marker->attributes["point"] == ComputePointName() ||
-                    (point && marker->attributes["revision"] == point->revision);
-  }
-  if (!is_same_state) {
-    co_return MakeError(StatusCode::kOperationIdReused,
-                        "the key {} was already used for a restore of another state",
-                        request_.call_id.value_or(OperationId()).ToString());
-  }
-  has_call_marker_ = true;
-  co_return true;
+  return point;
 }
 
-Task<Status> RestoreRecord::Open(RestoreReport point) {
-  if (exists() && point.revision != point_.revision) {
-    superseded_record_name_ = ComputeName(point_.revision, start_after_);
+Task<Status> RestoreRecord::SelectRun(RestoreReport point, pb::DropFence fence) {
+  const uint64_t other_runs_digest = run_.other_runs_digest();
+  DEED_CO_ASSIGN_OR_RETURN(run_, CreateRun(point, std::move(fence)));
+  DEED_CO_ASSIGN_OR_RETURN(const StoredRun* continued, co_await FindContinuedRun());
+  if (is_run_stored_ && (continued == nullptr || continued->name != run_name_)) {
+    co_return MakeError(StatusCode::kPreconditionFailed,
+                        "the record of the restore was removed from namespace {}",
+                        QuoteText(kRestoreNamespace));
   }
-  point_ = std::move(point);
-  start_after_.clear();
-  DEED_CO_RETURN_IF_ERROR(co_await Reload());
-  // A request that continues no other one has a record of its own.
-  if (!StartsWithRequest() && (request_.restarts || !Covers(request_.start_after))) {
-    start_after_ = request_.start_after;
-    co_return co_await Reload();
+  if (continued == nullptr) {
+    DEED_CO_ASSIGN_OR_RETURN(const bool requires_names, co_await ShouldRequireProcessedNames());
+    run_.set_requires_processed_names(requires_names);
+    run_.set_other_runs_digest(other_runs_digest);
+    last_name_ = request_.start_after;
+    co_return Status();
+  }
+  // A request with another key extends a copy, so that the record keeps both keys.
+  is_run_stored_ = continued->run.call_id() == run_.call_id();
+  run_name_ = is_run_stored_ ? continued->name : run_name_;
+  const std::string call_id = std::exchange(run_, continued->run).call_id();
+  run_.set_call_id(call_id);
+  if (!run_.is_finished()) {
+    DEED_CO_ASSIGN_OR_RETURN(last_name_,
+                             co_await FindName(run_, request_.prefix, run_.last_name_digest()));
   }
   co_return Status();
 }
 
-Task<Status> RestoreRecord::Reload() {
-  DEED_CO_ASSIGN_OR_RETURN(std::optional<Part> part,
-                           co_await ResolveRecord(ComputeName(point_.revision, start_after_)));
-  Attributes attributes = part ? std::move(part->attributes) : Attributes();
-  version_ = part ? std::optional(part->info.version) : std::nullopt;
-  last_name_ = part ? attributes["last_name"] : start_after_;
-  is_finished_ = attributes["is_finished"] == "true";
-  is_superseded_ = attributes["is_superseded"] == "true";
-  co_return Status();
+Result<pb::RestoreRun> RestoreRecord::CreateRun(const RestoreReport& point,
+                                                pb::DropFence fence) const {
+  pb::RestoreRun run;
+  pb::RevisionToken& revision = *run.mutable_revision();
+  DEED_ASSIGN_OR_RETURN(
+      revision,
+      TokenCodec(pool_id_, request_.namespace_name).DecodeRevision("revision", point.revision));
+  run.set_is_revision_of_prefix(!revision.prefix().empty());
+  revision.clear_prefix();
+  run.set_sequence(runs_.empty() ? 1 : runs_.front().run.sequence() + 1);
+  run.set_call_id(request_.call_id ? std::string(ViewBytes(request_.call_id->bytes)) : "");
+  run.set_source_namespace(request_.namespace_name);
+  run.set_selector(FormatSelector(request_));
+  for (const StoredRun& other : runs_) {  // The revision may be that of an earlier reply.
+    if (run.selector().empty() && HaveSameRevision(other.run, run)) {
+      run.set_selector(other.run.selector());
+    }
+  }
+  run.set_expiry_time_ms(point.expiry_time_ms);
+  run.set_prefix_digest(ComputeNameDigest(request_.prefix));
+  run.set_start_after_digest(ComputeNameDigest(request_.start_after));
+  run.set_restarts(request_.restarts);
+  *run.mutable_start_fence() = std::move(fence);
+  return run;
 }
 
-void RestoreRecord::Restart() {
-  last_name_ = start_after_;
-  is_finished_ = false;
-  is_superseded_ = false;
+// Requires that `run_` is the result of CreateRun.
+Task<Result<const RestoreRecord::StoredRun*>> RestoreRecord::FindContinuedRun() {
+  if (const auto own = std::ranges::find(runs_, run_name_, &StoredRun::name); own != runs_.end()) {
+    co_return &*own;
+  }
+  const StoredRun* predecessor = nullptr;
+  for (const StoredRun& stored : runs_) {
+    const pb::RestoreRun& run = stored.run;
+    const bool has_key = request_.call_id && run.call_id() == run_.call_id() &&
+                         run.source_namespace() == run_.source_namespace();
+    if (has_key && !HaveSameState(run, run_)) {
+      co_return MakeError(StatusCode::kOperationIdReused,
+                          "the key {} was already used for a restore of another state",
+                          request_.call_id.value_or(OperationId()).ToString());
+    }
+    if (run.prefix_digest() != run_.prefix_digest()) {
+      continue;
+    }
+    if (has_key) {
+      const PartInfo start{.name = request_.start_after};
+      bool contains_start = run.start_after_digest() == run_.start_after_digest();
+      if (!contains_start && start.name.starts_with(request_.prefix)) {
+        DEED_CO_ASSIGN_OR_RETURN(const auto range, co_await LocateRun(run, {&start, 1}));
+        contains_start = range.second > 0;
+      }
+      if (contains_start) {
+        co_return &stored;
+      }
+    } else if (predecessor == nullptr && !request_.restarts && !run.is_finished() &&
+               run.last_name_digest() == run_.start_after_digest() && HaveSameRevision(run, run_)) {
+      predecessor = &stored;
+    }
+  }
+  co_return predecessor;
 }
 
-std::vector<Mutation> RestoreRecord::CreateMutations(
-    const std::optional<std::string>& last_name) const {
+// A merge explains an absent name only in a target that has other parts. A repetition of a finished
+// restore binds nothing, so its success must mean that the target has the state.
+Task<Result<bool>> RestoreRecord::ShouldRequireProcessedNames() {
+  bool has_earlier_run = false;
+  for (const auto& [name, version, run] : runs_) {
+    if (!request_.restarts && HaveSameState(run, run_)) {
+      has_earlier_run = true;
+      if (run.is_finished() && HasPrefixWithDigest(request_.prefix, run.prefix_digest()) &&
+          (GetNameSize(run.start_after_digest()) == 0 ||
+           run.start_after_digest() == run_.start_after_digest())) {
+        co_return true;
+      }
+    }
+  }
+  if (!has_earlier_run || !request_.keeps_existing) {
+    co_return has_earlier_run;
+  }
+  PartIterator target(runtime_, core_, request_.to_namespace, {.limit = 1}, request_.timeout);
+  DEED_CO_ASSIGN_OR_RETURN(const PartInfo* first_part, co_await target.SeekTo(""));
+  co_return first_part == nullptr;
+}
+
+Task<Result<std::vector<RestoreRecord::NameHistory>>> RestoreRecord::FindHistories(
+    std::span<const PartInfo> parts) {
+  std::vector<NameHistory> histories(parts.size());
+  size_t undecided_count = parts.size();
+  PrefixIndex index(parts);
+  for (auto stored = runs_.begin(); stored != runs_.end() && undecided_count > 0; ++stored) {
+    const pb::RestoreRun& run = stored->run;
+    if (stored->name == run_name_ || (run_.restarts() && run.sequence() < run_.sequence()) ||
+        !HaveSameState(run, run_)) {
+      continue;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const auto range,
+                             co_await LocateRun(run, index.FindParts(run.prefix_digest())));
+    const auto& [scope, processed_count] = range;
+    if (run.restarts() && run.sequence() > run_.sequence() && !scope.empty()) {
+      co_return MakeError(StatusCode::kPreconditionFailed,
+                          "a later call has restarted the restore of part {}",
+                          QuoteText(scope.front().name));
+    }
+    for (size_t offset = 0; offset < (run.restarts() ? scope.size() : processed_count); ++offset) {
+      if (NameHistory& history = histories[&scope[offset] - parts.data()];
+          history.run == nullptr && !history.is_restarted) {
+        history = offset < processed_count ? NameHistory{&run} : NameHistory{.is_restarted = true};
+        --undecided_count;
+      }
+    }
+  }
+  co_return histories;
+}
+
+Task<Result<std::pair<std::span<const PartInfo>, size_t>>> RestoreRecord::LocateRun(
+    const pb::RestoreRun& run, std::span<const PartInfo> parts) {
+  if (parts.empty() || run.part_count() == 0) {
+    co_return std::pair(parts.first(0), size_t{0});
+  }
+  // Two runs over one listing compare by their counts, which saves the search for a name.
+  if (run.prefix_digest() == run_.prefix_digest() &&
+      run.start_after_digest() == run_.start_after_digest() && HaveSameRevision(run, run_)) {
+    const uint64_t count = run.part_count() - std::min(run.part_count(), run_.part_count());
+    co_return std::pair(parts, std::min<size_t>(count, parts.size()));
+  }
+  const std::string prefix = parts.front().name.substr(0, GetNameSize(run.prefix_digest()));
+  DEED_CO_ASSIGN_OR_RETURN(const std::string first_name, co_await FindLowerBound(run, prefix));
+  parts = {std::ranges::lower_bound(parts, first_name, {}, &PartInfo::name), parts.end()};
+  auto end = parts.end();
+  if (!run.is_finished() && !parts.empty()) {
+    DEED_CO_ASSIGN_OR_RETURN(const std::string last_name,
+                             co_await FindName(run, prefix, run.last_name_digest()));
+    end = std::ranges::upper_bound(parts, last_name, {}, &PartInfo::name);
+  }
+  co_return std::pair(parts, static_cast<size_t>(end - parts.begin()));
+}
+
+Task<Result<std::string>> RestoreRecord::FindLowerBound(const pb::RestoreRun& run,
+                                                        std::string prefix) {
+  if (GetNameSize(run.start_after_digest()) == 0) {
+    co_return std::string();
+  }
+  co_return co_await FindName(run, std::move(prefix), run.first_name_digest());
+}
+
+Task<Result<std::string>> RestoreRecord::FindName(const pb::RestoreRun& run, std::string prefix,
+                                                  uint64_t digest) {
+  // Usually a concurrent request is slightly ahead of this one.
+  for (const std::string& start_after : {last_name_, std::string()}) {
+    PartIterator parts(
+        runtime_, core_, request_.namespace_name,
+        {.prefix = prefix, .start_after = start_after, .revision = EncodeRevision(run, prefix)},
+        request_.timeout);
+    while (!names_.contains(digest) && parts.has_more_pages()) {
+      DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await parts.TakePage());
+      for (const PartInfo& part : page) {
+        if (ComputeNameDigest(part.name) == digest) {
+          names_[digest] = part.name;
+        }
+      }
+    }
+  }
+  if (!names_.contains(digest)) {
+    co_return MakeError(StatusCode::kPreconditionFailed,
+                        "the state has lost a part that bounds the progress of an earlier restore "
+                        "into namespace {}; restart the restore",
+                        QuoteText(request_.to_namespace));
+  }
+  co_return names_.at(digest);
+}
+
+std::string RestoreRecord::EncodeRevision(const pb::RestoreRun& run,
+                                          const std::string& prefix) const {
+  pb::RevisionToken revision = run.revision();
+  revision.set_prefix(run.is_revision_of_prefix() ? prefix : "");
+  return TokenCodec(pool_id_, request_.namespace_name).EncodeRevision(revision);
+}
+
+Task<Result<std::optional<std::string>>> RestoreRecord::StartTargetCheck() {
+  std::string versions;
+  for (const auto& [name, version, run] : runs_) {
+    // The digest of a longer prefix does not show whether it starts with this one.
+    const bool may_overlap = GetNameSize(run.prefix_digest()) > request_.prefix.size() ||
+                             HasPrefixWithDigest(request_.prefix, run.prefix_digest());
+    if (may_overlap && !HaveSameRevision(run, run_)) {
+      versions += version + " ";
+    }
+  }
+  const uint64_t digest = ComputeNameDigest(versions);
+  if (digest == run_.other_runs_digest()) {
+    co_return std::optional<std::string>();
+  }
+  run_.set_other_runs_digest(digest);
+  if (run_.part_count() == 0) {
+    co_return std::optional(request_.start_after + '\0');
+  }
+  DEED_CO_ASSIGN_OR_RETURN(std::string min_name, co_await FindLowerBound(run_, request_.prefix));
+  co_return std::optional(std::move(min_name));
+}
+
+std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> parts,
+                                                     bool is_last) const {
   const auto upload = std::make_shared<EmptyUpload>();
-  std::vector<Mutation> mutations;
-  mutations.emplace_back(Put{.namespace_name = kRestoreNamespace,
-                             .name = ComputeName(point_.revision, start_after_),
-                             .upload = upload,
-                             .if_version = version_,
-                             .attributes = {{"last_name", last_name.value_or("")},
-                                            {"is_finished", last_name ? "false" : "true"}}});
-  if (request_.revision.empty() && !is_point_stored_) {
-    mutations.emplace_back(
-        Put{.namespace_name = kRestoreNamespace,
-            .name = ComputePointName(),
-            .upload = upload,
-            .if_version = point_version_,
-            .attributes = {{"revision", point_.revision},
-                           {"expiry_time_ms", std::to_string(point_.expiry_time_ms)}}});
-  }
-  if (superseded_record_name_ && !is_point_stored_) {
-    mutations.emplace_back(Put{.namespace_name = kRestoreNamespace,
-                               .name = *superseded_record_name_,
-                               .upload = upload,
-                               .overwrite = true,
-                               .attributes = {{"is_finished", "true"}, {"is_superseded", "true"}}});
-  }
-  if (request_.call_id && !has_call_marker_) {
-    mutations.emplace_back(
-        Put{.namespace_name = kRestoreNamespace,
-            .name = ComputeCallMarkerName(),
-            .upload = upload,
-            .overwrite = true,
-            .attributes = {{"revision", point_.revision},
-                           {"point", request_.revision.empty() ? ComputePointName() : ""}}});
-  }
-  if (replaces_target_marker_ && !HasCall()) {
-    mutations.emplace_back(Put{.namespace_name = kRestoreNamespace,
-                               .name = ComputeTargetMarkerName(),
-                               .upload = upload,
-                               .if_version = target_marker_version_});
-  }
-  return mutations;
+  return {
+      Put{.namespace_name = kRestoreNamespace,
+          .name = guard_name_,
+          .upload = upload,
+          .if_version = guard_version_},
+      Put{.namespace_name = kRestoreNamespace,
+          .name = run_name_,
+          .upload = upload,
+          .overwrite = true,
+          .attributes = {{kRunAttribute, ExtendRun(run_, parts, is_last).SerializeAsString()}}}};
 }
 
-void RestoreRecord::RecordCommit(const std::optional<std::string>& last_name,
+void RestoreRecord::RecordCommit(std::span<const PartInfo> parts, bool is_last,
                                  const Outcome& outcome) {
-  version_ = outcome.parts.front().version;
-  last_name_ = last_name.value_or("");
-  is_finished_ = !last_name;
-  has_call_marker_ = request_.call_id.has_value();
-  is_point_stored_ = true;
-  replaces_target_marker_ = false;
-}
-
-// The pool id keeps the records of a backup's source from applying to its destination.
-std::string RestoreRecord::ComputeName(std::string_view state, std::string_view start_after) const {
-  std::string input;
-  for (const std::string_view field :
-       {state, start_after, std::string_view(pool_id_), std::string_view(request_.namespace_name),
-        std::string_view(request_.to_namespace), std::string_view(request_.prefix)}) {
-    input += fmt::format("{}:{}", field.size(), field);
+  guard_version_ = outcome.parts.front().version;
+  run_ = ExtendRun(std::move(run_), parts, is_last);
+  is_run_stored_ = true;
+  if (!parts.empty()) {
+    names_[run_.last_name_digest()] = last_name_ = parts.back().name;
   }
-  return EncodeHex(ViewBytes(ComputeSha256(input)));
-}
-
-std::string RestoreRecord::ComputeTargetMarkerName() const {
-  return EncodeHex(ViewBytes(ComputeSha256("target " + request_.to_namespace)));
-}
-
-std::string RestoreRecord::ComputePointName() const {
-  return ComputeName(request_.before ? "before " + request_.before->ToString()
-                                     : fmt::format("at {}", request_.time_ms.value_or(0)),
-                     request_.start_after);
-}
-
-std::string RestoreRecord::ComputeCallMarkerName() const {
-  return ComputeName("call " + request_.call_id.value_or(OperationId()).ToString(), "");
-}
-
-Task<Result<std::optional<Part>>> RestoreRecord::ResolveRecord(std::string name) {
-  DEED_CO_ASSIGN_OR_RETURN(
-      ResolvedParts parts,
-      co_await core_.ResolveParts({kRestoreNamespace, {{std::move(name)}}, request_.timeout}));
-  co_return std::move(parts.front());
 }
 
 }  // namespace deed

@@ -1,15 +1,18 @@
-// The durable progress of a restore (S90). See
-// journal/bugs/repeated_restore_brings_back_merged_parts.md.
+// The durable progress of the restores into one target (S90). See journal/restore-progress.md.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "deed/transaction.h"
 #include "deed/view.h"
+#include "format/restore.pb.h"
+#include "runtime/runtime.h"
 #include "runtime/task.h"
 
 namespace deed {
@@ -19,72 +22,89 @@ class NodeCore;
 // Its parts have no files. Their attributes are the records.
 inline constexpr const char* kRestoreNamespace = ".deed-restore";
 
-// The names that the requests for one revision, target and prefix have processed: all up to one
-// name. Each transaction of the restore replaces the record on the condition of its version, so no
-// two transactions process the same name.
+// Returns the pool id in the form that a TokenCodec takes.
+std::string GetPoolIdBytes(const NodeCore& core);
+
+// Returns the `before` or the `time_ms` of `request` as text, which is empty for a revision.
+std::string FormatSelector(const RestoreRequest& request);
+
+// The record of a target consists of one run for each call, and of a guard. Each transaction of a
+// restore replaces its own run, and the guard on the condition of its version. So it commits only
+// if it was planned with the current runs of all calls.
 class RestoreRecord {
  public:
+  struct NameHistory {
+    const pb::RestoreRun* run = nullptr;  // The latest that has processed the name, if any.
+    bool is_restarted = false;            // A restart has forgotten all runs for the name.
+  };
+
   // `core` and `request` must outlive the record.
-  RestoreRecord(NodeCore& core, const RestoreRequest& request);
+  RestoreRecord(Runtime& runtime, NodeCore& core, const RestoreRequest& request);
+
+  // Reads the guard and the runs at one instant.
+  Task<Status> Load();
 
   // Returns the `revision` and `expiry_time_ms` that an earlier request has found for the same
-  // `before` or `time_ms`, if any. Another search may give another revision, so the
-  // first transaction is refused if another request has stored a point since this call.
-  Task<Result<std::optional<RestoreReport>>> FindEarlierPoint();
+  // `before` or `time_ms`, if any. Another search may give another revision.
+  std::optional<RestoreReport> FindEarlierPoint() const;
 
-  // Reads the marker that all restores into the target share. The first transaction replaces it,
-  // and is refused if another request has done so since this call.
-  Task<Status> ReadTargetMarker();
+  // Selects the run that the request continues, or prepares a new one, which starts at `fence`.
+  // Fails if the key of the request belongs to another state. Required after each Load.
+  Task<Status> SelectRun(RestoreReport point, pb::DropFence fence);
 
-  // Reads the marker that the first transaction of a call stores. Returns true if this read is the
-  // first to find it.
-  Task<Result<bool>> FindCallMarker();
+  const pb::RestoreRun& run() const { return run_; }
+  // Returns true if a request of this call has committed a transaction.
+  bool is_run_stored() const { return is_run_stored_; }
+  bool HasProcessed(std::string_view name) const {
+    return run_.is_finished() || name <= last_name_;
+  }
 
-  // Reads the record for `point.revision`, which may be absent. If that replaces the record of
-  // another revision, the first transaction marks the former one as superseded.
-  Task<Status> Open(RestoreReport point);
-  Task<Status> Reload();
-  // Forgets the progress. The next transaction stores that.
-  void Restart();
+  // Returns what other calls have done with `parts`, which must be the next ones of the run. It is
+  // valid until the next Load. Fails if a later call has restarted the restore of one of them.
+  Task<Result<std::vector<NameHistory>>> FindHistories(std::span<const PartInfo> parts);
 
-  // Returns the first mutations of the transaction that processes the names up to `last_name`, or
-  // all names if that is unset.
-  std::vector<Mutation> CreateMutations(const std::optional<std::string>& last_name) const;
+  // S102: if the run is new, or a restore of another state may have bound parts in its range since
+  // the previous call, returns the least name from which the caller must check the target.
+  Task<Result<std::optional<std::string>>> StartTargetCheck();
+
+  // Returns the first mutations of the transaction that processes the next `parts`. The one at
+  // index 0 is refused if the record has changed.
+  std::vector<Mutation> CreateMutations(std::span<const PartInfo> parts, bool is_last) const;
   // `outcome` is the commit of that transaction.
-  void RecordCommit(const std::optional<std::string>& last_name, const Outcome& outcome);
-
-  bool Covers(std::string_view name) const { return is_finished_ || name <= last_name_; }
-  // Returns true if a request with this `call_id` has committed a transaction.
-  bool HasCall() const { return has_call_marker_ && exists(); }
-  bool exists() const { return version_.has_value(); }
-  bool is_finished() const { return is_finished_; }
-  // Returns true if a restart has continued this restore with another revision.
-  bool is_superseded() const { return is_superseded_; }
-  // Returns false if the record also has the progress of names up to `request.start_after`.
-  bool StartsWithRequest() const { return start_after_ == request_.start_after; }
+  void RecordCommit(std::span<const PartInfo> parts, bool is_last, const Outcome& outcome);
 
  private:
-  std::string ComputeName(std::string_view state, std::string_view start_after) const;
-  std::string ComputeTargetMarkerName() const;
-  std::string ComputePointName() const;
-  std::string ComputeCallMarkerName() const;
-  Task<Result<std::optional<Part>>> ResolveRecord(std::string name);
+  struct StoredRun {
+    std::string name;
+    std::string version;
+    pb::RestoreRun run = {};
+  };
 
+  Result<pb::RestoreRun> CreateRun(const RestoreReport& point, pb::DropFence fence) const;
+  Task<Result<const StoredRun*>> FindContinuedRun();
+  Task<Result<bool>> ShouldRequireProcessedNames();
+  // Returns those of `parts` that `run` is to process, and the number that it has processed. They
+  // must all have its prefix.
+  Task<Result<std::pair<std::span<const PartInfo>, size_t>>> LocateRun(
+      const pb::RestoreRun& run, std::span<const PartInfo> parts);
+  // Returns the name with `digest` in the state of `run`, whose prefix is `prefix`.
+  Task<Result<std::string>> FindName(const pb::RestoreRun& run, std::string prefix,
+                                     uint64_t digest);
+  Task<Result<std::string>> FindLowerBound(const pb::RestoreRun& run, std::string prefix);
+  std::string EncodeRevision(const pb::RestoreRun& run, const std::string& prefix) const;
+
+  Runtime& runtime_;
   NodeCore& core_;
   const RestoreRequest& request_;
   const std::string pool_id_;
-  RestoreReport point_;
-  std::optional<std::string> point_version_;
-  bool is_point_stored_ = false;
-  std::string start_after_;
-  std::optional<std::string> version_;
-  std::string last_name_;
-  bool is_finished_ = false;
-  bool is_superseded_ = false;
-  std::optional<std::string> superseded_record_name_;
-  bool has_call_marker_ = false;
-  std::optional<std::string> target_marker_version_;
-  bool replaces_target_marker_ = false;
+  const std::string guard_name_;  // The prefix of the names of the runs.
+  std::optional<std::string> guard_version_;
+  std::vector<StoredRun> runs_;  // Newest first.
+  pb::RestoreRun run_;
+  std::string run_name_;
+  bool is_run_stored_ = false;
+  std::string last_name_;                  // That `run_` has processed.
+  std::map<uint64_t, std::string> names_;  // By digest.
 };
 
 }  // namespace deed

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/names.h"
+#include "catalog/drop_history.h"
 #include "catalog/internal_parts.h"
 #include "catalog/queries.h"
 #include "catalog/shard_map.h"
@@ -103,6 +104,10 @@ class Participant {
     fields.set_lock_token(token);
     fields.mutable_position()->set_index(shard_->state().last_index());
     fields.set_max_id_time_ms(is_reshard ? GetMaxIdTimeMs(shard_->state()) : 0);
+    fields.set_violates_drop_fence(step_.lock().has_drop_fence() &&
+                                   ViolatesDropFence(step_.lock().drop_fence(), control_.number(),
+                                                     shard_->state().timeline().message(),
+                                                     step_.lock().scope()));
     ReadLockedParts(reply);
     if (step_.lock().reads_all_contents() && !is_reshard) {
       shard_->MarkPartsShared();
@@ -192,7 +197,7 @@ class Participant {
       const PartPointer sent = lock.reads_all_contents() || std::ranges::binary_search(
                                                                 lock.content_names(), part->name())
                                    ? part
-                                   : SummarizePart(*part);
+                                   : SummarizePart(*part, /*keeps_attributes=*/false);
       size_bytes += sent->bytes().size();
       *reply.add_parts() = sent->Decode();
     };

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/drop_history.h"
 #include "catalog/internal_parts.h"
 #include "catalog/shard_map.h"
 #include "catalog/work_budget.h"
@@ -138,6 +139,11 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
   ChangeSequence sequence(changes, header, input.max_parts_per_change);
   input.partners.AddNextLinks(std::vector(intent.partner_ids().begin(), intent.partner_ids().end()),
                               intent.operation_id(), changes.back().header);
+  if (!intent.has_map()) {  // A split or a join also removes a prefix, and is no drop.
+    for (const std::string& prefix : intent.removed().prefixes()) {
+      changes.back().header.add_dropped_prefix_digests(ComputeNameDigest(prefix));
+    }
+  }
   if (intent.has_undo()) {
     const auto undo = std::make_shared<pb::Undo>(intent.undo());
     if (intent.has_epoch()) {

@@ -94,6 +94,7 @@ void AddViews(ShareMap& shares, PlannerInput& input) {
     NamespaceView& view = input.namespaces[GetNamespace(shard)];
     view.last_index = view.last_index > 0 || share.locked.position().index() > 0 ? 1 : 0;
     view.log = {share.locked.lock_token()};  // No condition can name a provisional version.
+    view.violates_drop_fence = view.violates_drop_fence || share.locked.violates_drop_fence();
     for (PartPointer& part : std::exchange(share.read_parts, {})) {
       DEED_CHECK(view.parts.Insert(std::move(part)).ok());
     }
@@ -187,6 +188,9 @@ ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps) 
   const bool is_within_namespace = !UsesSeveralNamespaces(operation);
   for (auto& [shard, share] : shares) {
     share.lock.set_is_within_namespace(is_within_namespace);
+    if (GetNamespace(shard) == operation.drop_fence().namespace_name()) {
+      *share.lock.mutable_drop_fence() = operation.drop_fence();
+    }
     share.generation = GetCurrentGeneration(maps.at(GetNamespace(shard)));
     share.lock.set_mode(is_bulk ? pb::ShardRequest::BULK : pb::ShardRequest::NAMES);
     if (is_bulk) {  // It waits while it holds locks, so no try may queue behind them.

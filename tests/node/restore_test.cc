@@ -2,15 +2,17 @@
 #include "service/restore.h"
 
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <optional>
 #include <utility>
 #include <vector>
 
+#include "catalog/drop_history.h"
 #include "catalog/view_parts.h"
 #include "catalog/view_query.h"
+#include "runtime/hash.h"
+#include "service/restore_record.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -73,6 +75,14 @@ class RestoreTest : public ::testing::Test {
 
   Result<RestoreProgress> Restore(RestoreRequest request, TimePoint stop_time = kNoDeadline) {
     return GetNode().Run(StartRestore(GetNode(), std::move(request), stop_time));
+  }
+
+  static RestoreRequest CreateContinuation(RestoreRequest request,
+                                           const RestoreProgress& progress) {
+    request.before.reset();
+    request.revision = progress.report.revision;
+    request.start_after = progress.next_start_after;
+    return request;
   }
 
   // Each state has one part, with a name of its own.
@@ -143,8 +153,218 @@ TEST_F(RestoreTest, FinishedRestoreBindsNamesAgainOnlyOnRequest) {
 
   CommitMutations({Drop{"t"}});
   request.restarts = false;
+  EXPECT_EQ(Restore(request).code(), StatusCode::kPreconditionFailed);
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(0));
+  request.restarts = true;
   ASSERT_TRUE(Restore(request).ok());
   EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(3));
+}
+
+TEST_F(RestoreTest, EmptyTargetDoesNotResetAnInterruptedRestore) {
+  const RestoreRequest request = FillAndDrop(1001);
+  ASSERT_TRUE(Restore(request, TimePoint()).ok());
+  std::vector<Mutation> renames;
+  for (const std::string& name : ListNames(GetNode(), "t")) {
+    renames.emplace_back(Rename{"t", name, name, "attached"});
+  }
+  CommitMutations(std::move(renames));
+  EXPECT_EQ(Restore(request).code(), StatusCode::kPreconditionFailed);
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(0));
+}
+
+TEST_F(RestoreTest, RestoresOfOverlappingRangesShareTheirProgress) {
+  const RestoreRequest whole = FillAndDrop(2500);
+  RestoreRequest request = whole;
+  request.prefix = "p000";
+  ASSERT_TRUE(Restore(request).ok());
+  MergeFirstParts();
+  request.prefix = "p2";
+  request.start_after = GetName(2400);
+  ASSERT_EQ(Restore(request)->report.part_count, 99);
+  CommitMutations({Remove{"t", GetName(2401)}});
+  ASSERT_EQ(Restore(whole, TimePoint())->report.skipped_part_count, 10);
+  CommitMutations({Remove{"t", GetName(999)}});
+  request = whole;
+  request.prefix = "p";
+  ASSERT_EQ(Restore(request)->report.skipped_part_count, 1099);
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(2497));
+}
+
+TEST_F(RestoreTest, DropOfTheTargetEndsAnInterruptedRestore) {
+  for (const bool is_permanent : {false, true}) {
+    RestoreRequest request = FillAndDrop(1500);
+    const Result<RestoreProgress> first = Restore(request, TimePoint());
+    CommitMutations({Drop{"t", "", is_permanent}, CreatePut(GetNode(), "t", "new")});
+    cluster_.CloseNode(*std::exchange(nodes_[0], nodes_[is_permanent ? 2 : 1]));
+    EXPECT_EQ(Restore(request).code(), StatusCode::kPreconditionFailed);
+    EXPECT_EQ(Restore(CreateContinuation(request, *first)).code(), StatusCode::kPreconditionFailed);
+    EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("new"));
+    request.restarts = true;
+    ASSERT_EQ(Restore(request)->report.skipped_part_count, 0);
+    CommitMutations({Drop{"t"}, Drop{"template"}});
+  }
+}
+
+TEST_F(RestoreTest, RunningRestoreBindsNothingAfterADrop) {
+  // The record has the leader of the target for the first restore, and another one afterwards.
+  RestoreRequest request = FillAndDrop(5000);
+  ASSERT_THAT(Publish(*nodes_[1], "copy", "other"), IsCommitted());
+  for (const char* target : {"t", "copy"}) {
+    request.to_namespace = target;
+    const auto restore = SpawnFuture(GetNode().tasks(), StartRestore(GetNode(), request));
+    while (!restore.IsReady() && ListNames(GetNode(), target).size() < 1000) {
+      RunFor(1ms);
+    }
+    CommitMutations({Drop{target, "", /*is_permanent=*/true}});
+    RunFor(10s);
+    EXPECT_EQ(restore.Get().code(), StatusCode::kPreconditionFailed);
+    EXPECT_THAT(ListNames(GetNode(), target), SizeIs(0));
+  }
+}
+
+TEST_F(RestoreTest, DropOfOtherNamesDoesNotEndARestore) {
+  const RestoreRequest request = FillAndDrop(1500);
+  ASSERT_TRUE(Restore(request, TimePoint()).ok());
+  MergeFirstParts();
+  CommitMutations({CreatePut(GetNode(), "t", "p9")});
+  CommitMutations({Drop{"t", "p9"}});
+  ASSERT_TRUE(Restore(request).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(1499));
+}
+
+TEST_F(RestoreTest, RestartOfADroppedPrefixKeepsTheOtherProgress) {
+  const RestoreRequest whole = FillAndDrop(1500);
+  ASSERT_TRUE(Restore(whole, TimePoint()).ok());
+  MergeFirstParts();
+  CommitMutations({Drop{"t", "p05"}});
+  EXPECT_THAT(Restore(whole).status().message(), HasSubstr(GetName(500)));
+  RestoreRequest restart = whole;
+  restart.prefix = "p05";
+  restart.restarts = true;
+  ASSERT_TRUE(Restore(restart).ok());
+  ASSERT_TRUE(Restore(whole).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(1499));
+}
+
+TEST_F(RestoreTest, DropThatHasLeftTheHistoryStillEndsARestore) {
+  const RestoreRequest request = FillAndDrop(1001);
+  ASSERT_TRUE(Restore(request, TimePoint()).ok());
+  CommitMutations({Drop{"t", "p05"}});
+  for (int count = 0; count < kMaxDropHistorySize; ++count) {
+    CommitMutations({Drop{"t", "other"}, CreatePut(GetNode(), "t", "other")});
+  }
+  EXPECT_EQ(Restore(request).code(), StatusCode::kPreconditionFailed);
+}
+
+TEST_F(RestoreTest, RestoreFailsOnceAnotherStateHasAddedItsOwnParts) {
+  RestoreRequest first = FillAndDrop(1001);
+  ASSERT_TRUE(Restore(first).ok());
+  CommitMutations({Rename{"t", GetName(1000), "renamed"}});
+  first.to_namespace = "copy";
+  first.keeps_existing = false;
+  RestoreRequest second = first;
+  second.before = CommitMutations({Drop{"t"}});
+  first.call_id = GetNode().core().CreateOperationId();
+  const Result<RestoreProgress> progress = Restore(first, TimePoint());
+  ASSERT_TRUE(Restore(second).ok());
+  EXPECT_EQ(Restore(CreateContinuation(first, *progress)).code(), StatusCode::kPreconditionFailed);
+  EXPECT_THAT(ListNames(GetNode(), "copy"), SizeIs(1001));
+}
+
+TEST_F(RestoreTest, CallContinuesWithItsSelectorAndRepeatsAnyRequest) {
+  RestoreRequest request = FillAndDrop(3500);
+  request.call_id = GetNode().core().CreateOperationId();
+  request.restarts = true;
+  request.start_after = Restore(request, TimePoint())->next_start_after;
+  ASSERT_EQ(Restore(request, TimePoint())->next_start_after, GetName(1999));
+  CommitMutations({Remove{"t", GetName(1500)}});
+  ASSERT_EQ(Restore(request)->report.skipped_part_count, 1000);
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(3499));
+}
+
+TEST_F(RestoreTest, ConcurrentRestoresOfManyPrefixesAllSucceed) {
+  const RestoreRequest whole = FillAndDrop(320);
+  const auto restore_prefix = [&](size_t index) -> Task<Status> {
+    RestoreRequest request = whole;
+    request.prefix = fmt::format("p{:03}", index);
+    request.keeps_existing = index % 2 == 0;
+    co_return (co_await StartRestore(GetNode(), request)).status();
+  };
+  EXPECT_TRUE(GetNode().Run(RunInParallel(GetNode().runtime(), 32, 32, restore_prefix)).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(320));
+}
+
+TEST_F(RestoreTest, RecordHasNeitherNamesNorPrefixes) {
+  RestoreRequest request = FillAndDrop(1200, /*is_permanent=*/true);
+  request.prefix = "p011";
+  ASSERT_TRUE(Restore(request).ok());
+  request.prefix.clear();
+  request.start_after = GetName(7);
+  const std::string last_name = Restore(request, TimePoint())->next_start_after;
+  const std::vector<std::string> names = ListNames(GetNode(), kRestoreNamespace);
+  ASSERT_THAT(names, SizeIs(3));
+  for (const std::string& name : names) {
+    const Result<Part> part = GetNode().Run(GetNode().core().Resolve({kRestoreNamespace, name}));
+    for (const auto& [key, value] : part->attributes) {
+      EXPECT_FALSE(value.contains("p011") || value.contains(GetName(7)) ||
+                   value.contains(last_name));
+    }
+  }
+}
+
+// Stores the parts that version 0.4.0 leaves in the record namespace.
+class LegacyRestoreTest : public RestoreTest {
+ protected:
+  void RestoreAsVersion04(const std::string& prefix, TimePoint stop_time) {
+    RestoreRequest request = request_;
+    request.prefix = prefix;
+    const Result<RestoreProgress> progress = Restore(request, stop_time);
+    const std::string& revision = progress->report.revision;
+    const auto create_put = [&](const std::string& state, Attributes attributes) {
+      const std::string pool_id = GetNode().core().GetStatus().pool_id;
+      const std::string input = fmt::format("{}:{}0:{}:{}1:t1:t{}:{}", state.size(), state,
+                                            pool_id.size(), pool_id, prefix.size(), prefix);
+      Put put = CreatePut(GetNode(), kRestoreNamespace, EncodeHex(ViewBytes(ComputeSha256(input))));
+      put.attributes = std::move(attributes);
+      return put;
+    };
+    CommitMutations(
+        {Drop{kRestoreNamespace},
+         create_put(revision, {{"last_name", progress->next_start_after},
+                               {"is_finished", stop_time == kNoDeadline ? "true" : "false"}}),
+         create_put("before " + request.before.value_or(OperationId()).ToString(),
+                    {{"revision", revision}, {"expiry_time_ms", "1"}}),
+         create_put("call " + call_id_.ToString(), {{"revision", revision}})});
+  }
+
+  RestoreRequest request_ = FillAndDrop(1500);
+  const OperationId call_id_ = GetNode().core().CreateOperationId();
+};
+
+TEST_F(LegacyRestoreTest, UnfinishedRestoreContinuesIfItsPartsRemain) {
+  RestoreAsVersion04("", TimePoint());
+  ASSERT_EQ(Restore(request_)->report.skipped_part_count, 1000);
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(1500));
+}
+
+TEST_F(LegacyRestoreTest, UnfinishedRestoreFailsIfItsLastPartIsAbsent) {
+  RestoreAsVersion04("", TimePoint());
+  CommitMutations({Remove{"t", GetName(999)}});
+  EXPECT_EQ(Restore(request_).code(), StatusCode::kPreconditionFailed);
+}
+
+TEST_F(LegacyRestoreTest, MergedPartsOfAFinishedPrefixReturnOnlyWithANewRestart) {
+  RestoreAsVersion04("p000", kNoDeadline);
+  MergeFirstParts();
+  EXPECT_EQ(Restore(request_).code(), StatusCode::kPreconditionFailed);
+  request_.restarts = true;
+  request_.call_id = call_id_;
+  request_.prefix = "p000";
+  EXPECT_EQ(Restore(request_).code(), StatusCode::kPreconditionFailed);
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(9));
+  request_.call_id.reset();
+  ASSERT_TRUE(Restore(request_).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(11));
 }
 
 TEST_F(RestoreTest, AbandonedRequestOfAFinishedCallBindsNothing) {
@@ -159,6 +379,7 @@ TEST_F(RestoreTest, AbandonedRequestOfAFinishedCallBindsNothing) {
 
 TEST_F(RestoreTest, AbandonedRequestBindsNothingAfterManyLaterCalls) {
   RestoreRequest request = FillAndDrop(3);
+  request.restarts = true;
   std::vector<RestoreRequest> requests;
   for (int count = 0; count < 40; ++count) {
     request.call_id = GetNode().core().CreateOperationId();
@@ -175,16 +396,15 @@ TEST_F(RestoreTest, OneOfTwoConcurrentRestoresOfDifferentStatesFails) {
   EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(1));
 }
 
-// Expected to fail: see journal/bugs/concurrent_restores_mix_two_states.md.
-TEST_F(RestoreTest, KnownBugConcurrentRestoresThatKeepExistingPartsShareAKey) {
+TEST_F(RestoreTest, OneOfTwoConcurrentRestoresWithOneKeyIsRejected) {
   const std::vector<StatusCode> codes =
       RestoreTwoStatesConcurrently({.namespace_name = "source",
                                     .to_namespace = "t",
                                     .keeps_existing = true,
                                     .call_id = GetNode().core().CreateOperationId()});
-  const auto success_count = std::ranges::count(codes, StatusCode::kOk);
-  ASSERT_GE(success_count, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 1), "success_count");
+  EXPECT_THAT(codes,
+              ::testing::UnorderedElementsAre(StatusCode::kOk, StatusCode::kOperationIdReused));
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(1));
 }
 
 TEST_F(RestoreTest, AbandonedRequestOfACallThatSkippedAllPartsBindsNothing) {
@@ -420,6 +640,50 @@ TEST_F(SplitRestoreTest, ARetryBindsNothingAfterARestartWithAnotherRevision) {
     EXPECT_TRUE(Restore(call).ok());
     EXPECT_THAT(ListNames(GetNode(), "copy"), ElementsAre("merged"));
   }
+}
+
+TEST_F(SplitRestoreTest, SplitOfTheTargetDoesNotEndARestoreButADropDoes) {
+  const RestoreRequest request = FillAndDrop(2500);
+  const Result<RestoreProgress> first = Restore(request, TimePoint());
+  MergeFirstParts();
+  Split();
+  ASSERT_EQ(Restore(CreateContinuation(request, *first), TimePoint())->next_start_after,
+            GetName(1999));
+  CommitMutations({Drop{"t", "p", /*is_permanent=*/true}});
+  EXPECT_EQ(Restore(request).code(), StatusCode::kPreconditionFailed);
+}
+
+TEST_F(SplitRestoreTest, DelayedTransactionBindsNothingAfterADropAndASplit) {
+  // Only the former shard has the drop in its history.
+  const RestoreRequest request = FillAndDrop(1, /*is_permanent=*/true);
+  const Future<bool> is_resumed;
+  sim::SimNode& node = *nodes_[2];
+  const auto stage_part = [&](const Part& /*part*/) -> Task<Result<Upload>> {
+    co_await is_resumed.Wait(kNoDeadline);
+    co_return co_await node.StageFiles({});
+  };
+  const auto restore = SpawnFuture(
+      node.tasks(), RestoreParts(node.runtime(), node.core(), stage_part, request, kNoDeadline));
+  RunFor(1s);
+  CommitMutations({Drop{"t"}, CreatePut(GetNode(), "t", "new")});
+  Split();
+  is_resumed.Set(true);
+  RunFor(10s);
+  EXPECT_EQ(restore.Get().code(), StatusCode::kPreconditionFailed);
+}
+
+TEST_F(SplitRestoreTest, RefusesTheRevisionOfTheFeedOnlyForSeveralShards) {
+  const auto restore_feed_revision = [&](const std::string& name) {
+    sim::SimNode& node = GetNode();
+    const Result<ChangePage> start = node.Run(node.core().ReadChanges({"t", "", 0ms}));
+    CommitMutations({CreatePut(node, "t", name)});
+    const Result<ChangePage> page = node.Run(node.core().ReadChanges({"t", start->revision}));
+    return Restore({.namespace_name = "t", .to_namespace = name, .revision = page->revision})
+        .code();
+  };
+  EXPECT_EQ(restore_feed_revision("first"), StatusCode::kOk);
+  Split();
+  EXPECT_EQ(restore_feed_revision("second"), StatusCode::kInvalidArgument);
 }
 
 TEST_F(SplitRestoreTest, HasTheExactStateWithSlightlyDifferentClocks) {

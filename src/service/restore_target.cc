@@ -1,0 +1,74 @@
+#include "service/restore_target.h"
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/names.h"
+#include "service/restore.h"
+
+namespace deed {
+
+Status MakeOtherPartError(const RestoreRequest& request, std::string_view name) {
+  return MakeError(StatusCode::kPreconditionFailed,
+                   "namespace {} has a part {} that the restored state lacks, or has with other "
+                   "files or attributes; restore into an empty namespace, or keep the existing "
+                   "parts",
+                   QuoteText(request.to_namespace), QuoteText(name));
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): each level halves the pairs.
+Task<Status> CompareParts(NodeCore& core, const RestoreRequest& request,
+                          std::span<const ExistingPart> pairs) {
+  ResolveRequest sources{request.namespace_name, {}, request.timeout};
+  ResolveRequest targets{request.to_namespace, {}, request.timeout};
+  for (const auto& [source, target] : pairs) {
+    if (source.manifest_id != target.manifest_id) {
+      co_return MakeOtherPartError(request, target.name);
+    }
+    if (request.namespace_name != request.to_namespace || source.version != target.version) {
+      sources.parts.push_back({source.name, source.version});
+      targets.parts.push_back({target.name, target.version});
+    }
+  }
+  if (sources.parts.empty()) {
+    co_return Status();
+  }
+  const Result<ResolvedParts> expected = co_await core.ResolveParts(std::move(sources));
+  if (expected.code() == StatusCode::kTooLarge && pairs.size() > 1) {
+    DEED_CO_RETURN_IF_ERROR(co_await CompareParts(core, request, pairs.first(pairs.size() / 2)));
+    co_return co_await CompareParts(core, request, pairs.subspan(pairs.size() / 2));
+  }
+  DEED_CO_RETURN_IF_ERROR(expected.status());
+  DEED_CO_ASSIGN_OR_RETURN(const ResolvedParts found, co_await core.ResolveParts(targets));
+  for (size_t index = 0; index < found.size(); ++index) {
+    const std::optional<Part>& part = (*expected)[index];
+    if (!part || !found[index] || part->attributes != found[index]->attributes) {
+      co_return MakeOtherPartError(request, targets.parts[index].name);
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> CheckTargetParts(NodeCore& core, const RestoreRequest& request, PartIterator source,
+                              PartIterator target, std::string min_name) {
+  std::vector<ExistingPart> pairs;
+  while (true) {
+    DEED_CO_ASSIGN_OR_RETURN(const PartInfo* existing, co_await target.SeekTo(min_name));
+    if (existing == nullptr) {
+      co_return co_await CompareParts(core, request, pairs);
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const PartInfo* part, co_await source.SeekTo(existing->name));
+    if (part == nullptr || part->name != existing->name) {
+      co_return MakeOtherPartError(request, existing->name);
+    }
+    min_name = existing->name + '\0';
+    pairs.push_back({*part, *existing});
+    if (pairs.size() == kPartsPerRestoreTransaction) {
+      DEED_CO_RETURN_IF_ERROR(co_await CompareParts(core, request, pairs));
+      pairs.clear();
+    }
+  }
+}
+
+}  // namespace deed

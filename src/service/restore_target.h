@@ -1,0 +1,28 @@
+// Compares the target of a restore without `keeps_existing` with the restored state.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "service/part_iterator.h"
+
+namespace deed {
+
+// A part of the restored state, and the version of its name in the target.
+struct ExistingPart {
+  PartInfo source;
+  PartInfo target;
+};
+
+Status MakeOtherPartError(const RestoreRequest& request, std::string_view name);
+
+// Fails unless both parts of each pair have the same files and attributes.
+Task<Status> CompareParts(NodeCore& core, const RestoreRequest& request,
+                          std::span<const ExistingPart> pairs);
+
+// Fails unless each part of `target` from `min_name` on equals one of `source`.
+Task<Status> CheckTargetParts(NodeCore& core, const RestoreRequest& request, PartIterator source,
+                              PartIterator target, std::string min_name);
+
+}  // namespace deed
