@@ -8,7 +8,6 @@ import json
 import random
 import tarfile
 import time
-import uuid
 from urllib.parse import quote, urlencode
 
 from _deployment import GATEWAY_CREDENTIALS
@@ -39,11 +38,6 @@ def build_tar(files):
             bytes(-member.size % 512),
         ]
     return b"".join(blocks) + bytes(1024)
-
-
-def generate_operation_id(offset_s=0):
-    value = int((time.time() + offset_s) * 1000) << 80 | random.getrandbits(80)
-    return str(uuid.UUID(int=value & ~(0xF << 76) & ~(0x3 << 62) | 0x7 << 76 | 0x2 << 62))
 
 
 def get_path(namespace, *segments):

@@ -57,7 +57,6 @@ class Cluster:
             "DEED_S3_ALLOW_SHORT_RETENTION": "true",
         }
         self.older_indexes = set(range(options.nodes) if options.older_bin_directory else ())
-        self.upgrade_time = float("inf") if options.older_bin_directory else 0
         self.select_programs(options.older_bin_directory or options.bin_directory)
 
     def get_access_key(self, client_name):
@@ -65,8 +64,13 @@ class Cluster:
         suffix = f".{client_name}" if self.options.store == "emulator" else ""
         return STORE_CREDENTIALS[0] + suffix
 
+    def is_fenced(self, index):
+        """Returns whether the node has an older release than its pool, so that its calls fail."""
+        return index in self.older_indexes and self.bin_directory == self.options.bin_directory
+
     def select_programs(self, bin_directory):
         """Sets the link through which all later nodes and commands start."""
+        self.bin_directory = bin_directory
         (self.directory / "deed.new").symlink_to(bin_directory.resolve() / "deed")
         (self.directory / "deed.new").rename(self.directory / "deed")
 

@@ -58,6 +58,8 @@ class ObjectOwner:
                 random.choice([random.uniform(0.002, 0.04), 4, 4, 4, 4, 4]),
             )
             tries.append(reply.get_summary())
+            if reply.status == 400 and recorder.cluster.is_fenced(reply.node):
+                continue  # It cannot parse a continuation token of this release.
             if 0 < reply.status < 500:
                 answers.add(
                     (

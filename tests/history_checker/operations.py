@@ -5,26 +5,27 @@ import json
 import random
 import time
 
-from api_client import Reply, build_tar, generate_operation_id, get_path
+from api_client import Reply, build_tar, get_path
 from catalog_model import get_mutated_namespaces
+from operation_ids import generate_aligned_id, generate_plain_id, get_shard_key
 from recorder import UnsettledError
 
 OUTCOME_FIELDS = ("outcome", "parts", "reason", "mutation_index", "namespace")
 
 
-class Operation:
+class Transaction:
+    """Sends tries through the endpoints and commands that accept its mutations."""
+
     def __init__(self, recorder, mutations):
         self.recorder, self.mutations = recorder, mutations
         self.client, self.options = recorder.client, recorder.options
         self.namespaces = sorted(
             {name for mutation in mutations for name in get_mutated_namespaces(mutation)}
         )
-        self.id = generate_operation_id(random.choice(self.options.id_offsets))
-        self.headers = {"Idempotency-Key": self.id}
-        self.record = recorder.start_operation(
-            self.id, {mutation["type"] for mutation in mutations}
-        )
-        self.record["home"] = self.namespaces[0]
+        self.id = None
+
+    def get_headers(self):
+        return {"Idempotency-Key": self.id}
 
     async def send_with_command(self):
         """The command embeds a node, which may lead namespaces and is sometimes killed."""
@@ -45,7 +46,7 @@ class Operation:
             "PUT" if mutation["type"] == "put" else "DELETE",
             get_path(mutation["namespace"], "parts", mutation["name"]),
             build_tar(mutation["files"]) if "files" in mutation else b"",
-            self.headers | condition,
+            self.get_headers() | condition,
             timeout_s,
             overwrite="true" if mutation.get("overwrite") else None,
         )
@@ -67,15 +68,11 @@ class Operation:
         disconnect_s = random.uniform(0.001, 0.03) if random.random() < 0.05 else None
         body = {"mutations": encoded}
         return await self.client.send_request(
-            node, "POST", "/v1/transactions", body, self.headers, timeout_s, disconnect_s
+            node, "POST", "/v1/transactions", body, self.get_headers(), timeout_s, disconnect_s
         )
 
     async def send_try(self, node, timeout_s):
         first = self.mutations[0]
-        if random.random() < self.options.command_fraction and not any(
-            "files" in mutation or mutation["type"] == "drop" for mutation in self.mutations
-        ):
-            return await self.send_with_command()
         if (
             len(self.mutations) == 1
             and first["type"] in ("put", "remove")
@@ -84,30 +81,81 @@ class Operation:
             return await self.send_part_request(node, timeout_s)
         return await self.send_transaction(node, timeout_s)
 
+
+class Operation(Transaction):
+    def __init__(self, recorder, mutations):
+        super().__init__(recorder, mutations)
+        home, offset_s = self.namespaces[0], random.choice(self.options.id_offsets)
+        self.is_aligned, self.abort_count = recorder.should_align_id(), 0
+        if self.is_aligned:  # A wrong shard key may only cost a store write.
+            shard_key = get_shard_key(home, mutations) if random.random() < 0.8 else "wrong"
+            self.id = generate_aligned_id(home, shard_key, offset_s)
+        else:
+            self.id = generate_plain_id(offset_s)
+        self.record = recorder.start_operation(
+            self.id, {mutation["type"] for mutation in mutations}
+        )
+        self.record["home"] = home
+
+    async def send_try(self, node, timeout_s):
+        if random.random() < self.options.command_fraction and not any(
+            "files" in mutation or mutation["type"] == "drop" for mutation in self.mutations
+        ):
+            return await self.send_with_command()
+        return await super().send_try(node, timeout_s)
+
+    async def send_lookup(self, kind, node, timeout_s):
+        """Returns None if an aligned id is rejected in a namespace that it may not have reached."""
+        namespace, outcome = random.choice(self.namespaces), self.record["outcome"]
+        method, path = (
+            "GET" if kind == "wait" else "DELETE",
+            get_path(namespace, "operations", self.id),
+        )
+        self.abort_count += kind == "abort"
+        reply = await self.client.send_request(node, method, path, timeout_s=timeout_s)
+        has_reached_all = outcome and outcome["outcome"] == "committed"
+        if (
+            reply.status == 400
+            and self.is_aligned
+            and namespace != self.record["home"]
+            and not has_reached_all
+        ):
+            self.abort_count -= kind == "abort"
+            return None
+        return reply
+
     def report_violation(self, promise, text, reply):
         self.recorder.report_violation(promise, text, self.record, reply)
 
     def check_final_outcome(self, kind, reply):
         record, evidence = self.record, reply.json.get("evidence")
         outcome = {name: reply.json.get(name) for name in OUTCOME_FIELDS}
+        if (
+            self.options.older_bin_directory
+            and not self.is_aligned
+            and outcome["reason"] == "aborted"
+        ):
+            outcome["namespace"] = ""  # Releases before 0.5 name the namespace of the abort.
         self.recorder.counts[f"final by {kind}"] += 1
         if record["outcome"] is None:
             record.update(outcome=outcome, end=reply.end, evidence=evidence)
         elif outcome != record["outcome"] and evidence and record["evidence"]:
             self.report_violation("OUT2", f"{kind} returned another outcome", reply)
-        if outcome["reason"] == "aborted" and not record["has_abort"]:
+        has_no_home = not self.is_aligned and (
+            outcome["reason"] == "aborted" or (kind != "send" and not evidence)
+        )
+        if outcome["namespace"] != ("" if has_no_home else record["home"]):
+            self.report_violation("OUT2", f"{kind} returned a wrong home", reply)
+        if outcome["reason"] == "aborted" and not self.abort_count:
             self.report_violation("OUT3", "aborted without an abort", reply)
 
     async def run_step(self, kind, node, timeout_s, delay_s=0):
         await asyncio.sleep(delay_s)
         record = self.record
-        record["has_abort"] = record.get("has_abort") or kind == "abort"
         if kind == "send":
             reply = await self.send_try(node, timeout_s)
         else:
-            method = "GET" if kind == "wait" else "DELETE"
-            path = get_path(random.choice(self.namespaces), "operations", self.id)
-            reply = await self.client.send_request(node, method, path, timeout_s=timeout_s)
+            reply = await self.send_lookup(kind, node, timeout_s)
         if reply is None:
             return
         record["tries"].append((kind, *reply.get_summary()))
@@ -134,7 +182,7 @@ class Operation:
         ):
             body = {"mutations": [first | {"if_version": "7-7"}]}
             reply = await self.client.send_request(
-                recorder.select_node(), "POST", "/v1/transactions", body, self.headers
+                recorder.select_node(), "POST", "/v1/transactions", body, self.get_headers()
             )
             if 0 < reply.status < 500:
                 recorder.counts["compared reused id"] += 1

@@ -6,9 +6,9 @@ import random
 import time
 
 from api_client import (
-    generate_operation_id,
     get_path,
 )
+from operation_ids import generate_plain_id
 from recorder import get_versions
 
 
@@ -128,8 +128,8 @@ async def run_interrupted_client(recorder):
                     {},
                 ),
                 ("POST", ["snapshots"], {"to_namespace": f"scratch{random.randrange(3)}"}, {}),
-                ("GET", ["operations", generate_operation_id()], b"", {}),
-                ("DELETE", ["operations", generate_operation_id()], b"", {}),
+                ("GET", ["operations", generate_plain_id()], b"", {}),
+                ("DELETE", ["operations", generate_plain_id()], b"", {}),
             ]
         )
         if random.random() < 0.03:

@@ -75,6 +75,9 @@ class Recorder:
     async def send_request(self, *arguments, **keywords):
         return await self.client.send_request(self.select_node(), *arguments, **keywords)
 
+    def should_align_id(self):
+        return not self.cluster.older_indexes and random.random() < self.options.aligned_fraction
+
     def is_running(self):
         return time.time() < self.end_time
 
@@ -99,6 +102,10 @@ class Recorder:
             self.errors[f"{reply.status} {code} {text}"].append(
                 (round(reply.end, 2), method, target[:150])
             )
+            if reply.status == 400 and "another home" in text:  # Its sender checks this answer.
+                return
+            if self.cluster.is_fenced(reply.node):
+                return
             if code in (
                 "corrupt",
                 "unsupported_format",

@@ -4,10 +4,10 @@ import random
 import time
 
 from api_client import (
-    generate_operation_id,
     get_path,
     get_size,
 )
+from operation_ids import generate_plain_id
 from operations import commit_mutations
 from read_checks import ReadChecks
 from recorder import UnsettledError, get_versions
@@ -85,7 +85,7 @@ class RestoreChecks(ReadChecks):
             )
 
     async def send_restore(self, namespace, request):
-        has_ambiguous_try, headers = False, {"Idempotency-Key": generate_operation_id()}
+        has_ambiguous_try, headers = False, {"Idempotency-Key": generate_plain_id()}
         while True:
             reply = await self.recorder.send_until_answered(
                 "POST", get_path(namespace, "restores"), request, headers

@@ -371,6 +371,13 @@ def restore_table(client):
     time.sleep(1)
 
 
+def is_expected_error(error):
+    # An older node rejects aligned ids, and cannot read the pool after its upgrade.
+    if "upgrade" in features and (error.code == "unsupported_format" or "UUIDv7" in str(error)):
+        return True
+    return error.code in ("unavailable", "expired", "overloaded")
+
+
 def run_steps(run_step, delay_s=0):
     client = create_client()
     time.sleep(delay_s)
@@ -379,7 +386,7 @@ def run_steps(run_step, delay_s=0):
             run_step(client)
         except DeedError as error:
             counts[f"python error {run_step.__name__} {error.code}"] += 1
-            if error.code not in ("unavailable", "expired", "overloaded"):
+            if not is_expected_error(error):
                 report_violation("error", f"{run_step.__name__} raised {error.code}", error)
             time.sleep(0.1)
         except Exception:

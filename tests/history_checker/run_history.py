@@ -52,6 +52,8 @@ async def run_client_process(cluster, script_name, *arguments):
 
 async def run_row_workload(recorder):
     cluster, features = recorder.cluster, recorder.options.row_features
+    if recorder.options.older_bin_directory:
+        features += ",upgrade"
     if await run_client_process(cluster, "row_workload.py", cluster.directory, features):
         recorder.report_violation("error", "row_workload.py failed")
         return

@@ -39,6 +39,7 @@ def test_a_false_reply_is_detected(tmp_path, kind):
         *(f"--plant={kind}", "--faults=", "--nodes=3", "--period=0", "--rare-factor=2"),
         *("--owners=10", "--cold-owners=0", "--tables=0", "--gateway-owners=0"),
         *("--row-features=", "--interrupted-clients=0", "--command-readers=0"),
+        *("--id-racers=0", "--copy-groups=0"),
     )
     assert not report["is_plant_pending"]
     assert {promise for promise, *_ in report["violations"]} & PLANTED_FAULTS[kind]

@@ -41,7 +41,6 @@ async def switch_programs(cluster, delay_s):
         *(cluster.stop_node(index, random.choice(signal_numbers)) for index in stopped_indexes)
     )
 
-    cluster.upgrade_time = time.time()
     cluster.select_programs(cluster.options.bin_directory)
     await asyncio.gather(*(start_upgraded_node(cluster, index) for index in stopped_indexes))
 

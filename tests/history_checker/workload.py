@@ -4,7 +4,9 @@ import asyncio
 import random
 
 from contenders import run_contender
+from copy_checks import CopyGroup
 from gateway_workload import ObjectOwner, run_lock_race
+from id_races import run_id_races
 from owners import Owner, TableOwner
 from readers import run_command_reader, run_interrupted_client, run_reader
 from recorder import get_versions
@@ -81,6 +83,8 @@ def create_clients(recorder):
         ObjectOwner(recorder, index).run_client() for index in range(options.gateway_owners)
     ]
     clients += [run_lock_race(recorder) for _ in range(min(1, options.gateway_owners))]
+    clients += [run_id_races(recorder) for _ in range(options.id_racers)]
+    clients += [CopyGroup(recorder, index).run_clients() for index in range(options.copy_groups)]
     return clients
 
 
