@@ -34,3 +34,27 @@ like S43 over all shards of the pool, which delays every writer. Version 0.3.0 o
 - A part's commit had retries inside the retries of its job. With `--timeout 3`, a destination that corrupts reads failed the run after 40.1 s. With one level, it takes 12.6 s.
 
 [backup.md](../docs/backup.md#performance) has the timings. Small parts reach about 500 a second: each takes two commits and five reads in sequence, on one of 256 threads.
+
+## On the injected runtime
+
+The commands had 50 of the first 251 located bugs, and no simulator ran them, because they used 256 threads and the blocking library. Their protocols are now coroutines in
+`src/copy`, `src/migration` and `src/backup`. The command supplies only the nodes, the local files and the output.
+
+| Choice | Reason | Not built |
+|---|---|---|
+| The protocol has its own runtime, and calls each node through a `RuntimeLink` | The same code crosses threads in the command, and runtimes of one thread in the simulator. | Both nodes on one loop would share a thread, which receives about 1 GB/s. |
+| Bytes pass in batches of up to 4 MiB to concurrent consumers on workers | Hashing, copying and writing a file overlap, and a small part needs no worker. | Simulated threads would keep the blocking code, but need a second scheduler. |
+| The phases are separate modules that exchange plain data | Staging needs no fence, so other processes can share it. Planning can come from the feed, and the replay of stored transactions needs no source. | |
+
+The scenario found no bug of the protocol in its first 600 seeds. It catches all ten mutants. `import_overwrites_marker` first needed 222 seeds, because a read of the source took no time.
+Such reads now take up to 20 s.
+
+Version 0.4.0 and the new code ran alternately, three times each, against one emulator with the `s3` model at a load average of 45 to 62. These are the medians in seconds, old and then new.
+
+| Parts | Import | Repetition | Import from S3 | Export | Backup |
+|---|---|---|---|---|---|
+| 10,000 of 10 files of 1 KiB | 15.8, 15.5 | 7.9, 7.7 | 18.0, 18.9 | 6.9, 6.9 | 23.8, 24.4 |
+| 600 of 2.2 MB | 8.2, 8.4 | 2.4, 2.2 | 8.9, 9.4 | 4.3, 4.7 | 13.7, 14.6 |
+| 12 of 8 files of 12 MiB | 4.5, 4.9 | 1.0, 0.9 | 6.0, 4.5 | 3.3, 3.2 | 9.5, 8.2 |
+| One file of 1,200 MiB | 4.9, 4.2 | 0.9, 0.9 | 6.3, 6.2 | 4.7, 4.0 | 10.4, 10.0 |
+

@@ -31,8 +31,10 @@ proctype run_import() {
     is_record_complete = true;
 #endif
     for (index : 0 .. 1) {
-        saw_marker = has_marker[index];
-        saw_part = is_present[index];
+        if
+        :: saw_marker = has_marker[index]; saw_part = is_present[index]
+        :: saw_part = is_present[index]; saw_marker = has_marker[index]
+        fi;
         atomic {
             if
             :: !saw_marker && !saw_part && is_record_complete && !is_present[index] &&

@@ -15,6 +15,8 @@ Task<Status> MemorySource::ListFiles(std::string prefix, PageVisitor visit) {
 }
 
 Task<Result<std::vector<SourcePiece>>> MemorySource::ReadRanges(std::vector<SourceRange> ranges) {
+  // During a slow read, another run may import the part, and a merge may replace it.
+  co_await SleepUntil(scheduler_.GetTime() + random_.DrawDuration(10ms, 20s));
   std::vector<SourcePiece> pieces;
   for (const SourceRange& range : ranges) {
     const std::string& bytes = files_.at(range.key);

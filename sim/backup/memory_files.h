@@ -10,12 +10,17 @@
 #include "migration/export_target.h"
 #include "migration/source.h"
 #include "sim/backup/pool_content.h"
+#include "sim/random_source.h"
+#include "sim/world/scheduler.h"
 
 namespace deed::sim {
 
 // It may gain files at any time, but a file never changes.
 class MemorySource final : public Source {
  public:
+  MemorySource(const Scheduler& scheduler, RandomSource& random)
+      : scheduler_(scheduler), random_(random) {}
+
   Task<Status> ListFiles(std::string prefix, PageVisitor visit) override;
   Task<Result<std::vector<SourcePiece>>> ReadRanges(std::vector<SourceRange> ranges) override;
   uint64_t GetReadAheadBytes() const override { return 0; }
@@ -24,6 +29,8 @@ class MemorySource final : public Source {
   const NamespaceContent& parts() const { return parts_; }
 
  private:
+  const Scheduler& scheduler_;
+  RandomSource& random_;
   NamespaceContent parts_;
   std::map<std::string, std::string> files_;  // By key.
 };

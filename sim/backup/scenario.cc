@@ -332,7 +332,7 @@ class BackupScenario {
   const PoolEnvironment destination_{destination_server_, destination_buckets_,
                                      destination_network_, cluster_.default_config()};
   Reporter reporter_;
-  BackupWorkload workload_{random_, reporter_};
+  BackupWorkload workload_{scheduler_, random_, reporter_};
   BackupOracle oracle_{workload_, reporter_};
   const std::shared_ptr<MemoryExport> export_ = std::make_shared<MemoryExport>();
   TablePositions export_start_positions_;

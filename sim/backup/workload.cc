@@ -30,9 +30,10 @@ Task<Result<Outcome>> CommitUntilResolved(const NodeClient& node, std::vector<Mu
 
 }  // namespace
 
-BackupWorkload::BackupWorkload(RandomSource& random, Reporter& reporter)
+BackupWorkload::BackupWorkload(const Scheduler& scheduler, RandomSource& random, Reporter& reporter)
     : random_(random), reporter_(reporter), history_(GetTableNames()) {
   for (const char* database : kDatabases) {
+    import_sources_.try_emplace(database, scheduler, random);
     for (uint64_t count = random.DrawSize(1, 6); count > 0; --count) {
       AddImportablePart(database);
     }
@@ -134,7 +135,7 @@ Task<Status> BackupWorkload::MergeOrMoveImportedParts(const NodeClient& node,
 
 void BackupWorkload::AddImportablePart(const std::string& database) {
   const std::string name = CreateName();
-  import_sources_[database].AddPart(name, {{{name, DrawBytes()}}});
+  GetImportSource(database).AddPart(name, {{{name, DrawBytes()}}});
 }
 
 }  // namespace deed::sim

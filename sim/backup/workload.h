@@ -23,14 +23,16 @@ inline constexpr const char* kArchiveSuffix = "archive";
 // The writer of the source pool, and of the sources of imports.
 class BackupWorkload {
  public:
-  BackupWorkload(RandomSource& random, Reporter& reporter);
+  BackupWorkload(const Scheduler& scheduler, RandomSource& random, Reporter& reporter);
 
   // Commits one transaction after another until Stop.
   Task<Status> RunTransactions(const NodeClient& node);
   void Stop() { is_stopped_ = true; }
 
   const TableHistory& history() const { return history_; }
-  MemorySource& GetImportSource(const std::string& database) { return import_sources_[database]; }
+  MemorySource& GetImportSource(const std::string& database) {
+    return import_sources_.at(database);
+  }
 
  private:
   struct PlannedTransaction {

@@ -17,7 +17,6 @@ namespace deed {
 namespace {
 
 constexpr const char* kAssemblyPrefix = ".deed-backup/";
-constexpr const char* kStagedPrefix = "staged/";
 constexpr const char* kSourceAttribute = "source_pool_id";
 constexpr const char* kUrlAttribute = "source_url";
 constexpr const char* kEndpointAttribute = "source_endpoint";

@@ -9,6 +9,7 @@
 #include "copy/verifying_sink.h"
 #include "migration/export_index.h"
 #include "migration/source_reader.h"
+#include "runtime/combinators.h"
 #include "runtime/hash.h"
 
 namespace deed {
@@ -51,10 +52,15 @@ Task<Status> PartImporter::Start() {
 }
 
 Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) const {
-  // A marker never precedes its part, so a name that is absent after this read was removed.
-  DEED_CO_ASSIGN_OR_RETURN(const bool has_marker, co_await record_.HasMarker(part.name));
-  DEED_CO_ASSIGN_OR_RETURN(const std::optional<Part> stored,
-                           co_await node_.TryFindPart(options_.namespace_name, part.name));
+  const auto find_part = [&] { return node_.TryFindPart(options_.namespace_name, part.name); };
+  TaskScope lookups(node_.runtime());
+  const Future<Result<bool>> marker_lookup = SpawnFuture(lookups, record_.HasMarker(part.name));
+  DEED_CO_ASSIGN_OR_RETURN(std::optional<Part> stored, co_await find_part());
+  DEED_CO_ASSIGN_OR_RETURN(const bool has_marker, co_await marker_lookup.Take());
+  // A marker never precedes its part, so only a name that is absent after its marker was removed.
+  if (has_marker && !stored) {
+    DEED_CO_ASSIGN_OR_RETURN(stored, co_await find_part());
+  }
   DEED_CO_ASSIGN_OR_RETURN(const bool is_skipped, stored ? co_await IsUpToDate(part, *stored)
                                                          : IsAbsentNameSkipped(has_marker));
   std::vector<Mutation> mutations;
