@@ -31,6 +31,7 @@ struct Settings {
   int duration_s = 30;
   bool reads_changes = false;
   bool lists_parts = false;
+  bool interleaves_files = false;
 };
 
 // Produces parts whose files all differ.

@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kPieceBytes = size_t{1} << 20;
 constexpr size_t kMaxReaderCount = 32;
 
+std::string GetColumnPath(size_t index) { return fmt::format("column_{:06}.bin", index); }
+
 // A file of any size. Its pieces of kPieceBytes differ from all others in their first bytes.
 class SyntheticFile {
  public:
@@ -59,7 +61,8 @@ class LargeParts {
     Status error;  // Written on the node's thread, and read after every callback.
     for (size_t index = 0; index < settings_.part_count; ++index) {
       slots.acquire();
-      const Result<Upload> upload = StagePart(index);
+      const Result<Upload> upload =
+          settings_.interleaves_files ? StageInterleavedPart(index) : StagePart(index);
       DEED_CHECK(upload.ok());
       const Put put{settings_.namespace_name, GetPartName(index), *upload};
       node_.CommitAsync({.mutations = {put}}, [&](const Result<Outcome>& outcome) {
@@ -95,10 +98,28 @@ class LargeParts {
  private:
   std::string GetPartName(size_t index) const { return fmt::format("{}_{}", name_prefix_, index); }
 
+  // Like a column store, it appends one block to each file in turn.
+  Result<Upload> StageInterleavedPart(size_t part_index) {
+    constexpr uint64_t kColumnBlockBytes = uint64_t{64} << 10;
+    const std::unique_ptr<PartWriter> writer = node_.CreatePartWriter();
+    std::vector<std::unique_ptr<FileWriter>> files(settings_.file_count);
+    for (size_t index = 0; index < files.size(); ++index) {
+      DEED_ASSIGN_OR_RETURN(files[index], writer->OpenFile(GetColumnPath(index)));
+    }
+    for (uint64_t offset = 0; offset < file_bytes_; offset += kColumnBlockBytes) {
+      const uint64_t size = std::min(kColumnBlockBytes, file_bytes_ - offset);
+      for (size_t index = 0; index < files.size(); ++index) {
+        const uint64_t file_id = part_index * files.size() + index;
+        DEED_RETURN_IF_ERROR(files[index]->Append(file_.GetBytes(file_id, offset, size)));
+      }
+    }
+    return writer->Finish();
+  }
+
   Result<Upload> StagePart(size_t part_index) {
     const std::unique_ptr<PartWriter> writer = node_.CreatePartWriter();
     for (size_t index = 0; index < settings_.file_count; ++index) {
-      DEED_RETURN_IF_ERROR(writer->BeginFile(fmt::format("column_{:06}.bin", index)));
+      DEED_RETURN_IF_ERROR(writer->BeginFile(GetColumnPath(index)));
       const uint64_t file_id = part_index * settings_.file_count + index;
       for (uint64_t offset = 0; offset < file_bytes_; offset += kPieceBytes) {
         DEED_RETURN_IF_ERROR(writer->Append(file_.GetBytes(file_id, offset, file_bytes_ - offset)));
@@ -181,7 +202,7 @@ Result<Report> MeasureEncoder(const Settings& settings) {
   const size_t file_bytes = settings.part_bytes / settings.file_count;
   std::vector<std::pair<std::string, std::string>> files;
   for (size_t index = 0; index < settings.file_count; ++index) {
-    files.emplace_back(fmt::format("column_{:06}.bin", index), GenerateRandomBytes(file_bytes));
+    files.emplace_back(GetColumnPath(index), GenerateRandomBytes(file_bytes));
   }
   const auto part_count = static_cast<double>(settings.part_count);
   Clock::time_point start_time = Clock::now();

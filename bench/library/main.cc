@@ -39,6 +39,7 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--reads-changes", settings.reads_changes, "For `reader`");
   app.add_flag("--lists-parts", settings.lists_parts, "For `reader`");
+  app.add_flag("--interleaves-files", settings.interleaves_files, "For `large`: use OpenFile");
   CLI11_PARSE(app, argc, argv);
 
   const deed::Result<bench::Report> report = cases.at(case_name)(settings);

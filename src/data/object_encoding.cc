@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "catalog/manifest.h"
@@ -71,6 +72,9 @@ Result<pb::Content> BuildPartContent(pb::FileList files, std::span<const ObjectL
       extent.set_span_index(cursor.span_index);
     }
   }
+  auto& list = *files.mutable_files();
+  const auto is_removed = [](const pb::File& file) { return file.path().empty(); };
+  list.erase(std::remove_if(list.begin(), list.end(), is_removed), list.end());
   return BuildContent(std::move(files), spans);
 }
 

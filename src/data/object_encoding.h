@@ -44,7 +44,7 @@ HashedObject HashBlob(std::vector<ExtentBuilder> extents);
 
 // Returns the content of `files`, whose extents have only a size and, as their span index, the
 // index of their object. They are in the order of that object's layout. Equal blobs share one span,
-// which has the blob's hash in place of an object id.
+// which has the blob's hash in place of an object id. A file without a path is left out.
 Result<pb::Content> BuildPartContent(pb::FileList files, std::span<const ObjectLayout> objects);
 
 }  // namespace deed

@@ -13,13 +13,22 @@ constexpr size_t kTypicalPackedFileCount = 12;
 
 }  // namespace
 
-Status PartEncoder::BeginFile(std::string_view path) {
+Status MakeMissingFileError() {
+  return {StatusCode::kInvalidArgument, "Append requires an earlier BeginFile"};
+}
+
+Status PartEncoder::CheckNewFile(std::string_view path) const {
   DEED_RETURN_IF_ERROR(ValidateFilePath(path));
   DEED_RETURN_IF_ERROR(CheckPathIsUnused(path));
-  if (paths_.size() == kMaxFilesPerPart) {
+  if (paths_.size() + removed_file_count_ == kMaxFilesPerPart) {
     return MakeError(StatusCode::kTooLarge, "the part exceeds the limit of {} files",
                      kMaxFilesPerPart);
   }
+  return {};
+}
+
+Status PartEncoder::BeginFile(std::string_view path) {
+  DEED_RETURN_IF_ERROR(CheckNewFile(path));
   DEED_RETURN_IF_ERROR(EndFile());
   open_file_ = files_.add_files();
   open_file_->set_path(path.data(), path.size());
@@ -27,9 +36,41 @@ Status PartEncoder::BeginFile(std::string_view path) {
   return {};
 }
 
+Result<OpenFileId> PartEncoder::OpenFile(std::string_view path) {
+  DEED_RETURN_IF_ERROR(CheckNewFile(path));
+  DEED_RETURN_IF_ERROR(EndFile());
+  open_file_ = nullptr;
+  auto file = std::make_unique<pb::File>();
+  file->set_path(path.data(), path.size());
+  paths_.insert(file->path());
+  opened_files_.push_back({file.get(), std::move(file)});
+  return static_cast<OpenFileId>(opened_files_.size() - 1);
+}
+
+void PartEncoder::SelectFile(OpenFileId id) {
+  pb::File* file = opened_files_.at(std::to_underlying(id)).owner.get();
+  DEED_CHECK(file != nullptr && (file == open_file_ || extent_.size() == 0));
+  open_file_ = file;
+}
+
+Status PartEncoder::CloseFile(OpenFileId id) {
+  SelectFile(id);
+  DEED_RETURN_IF_ERROR(EndFile());
+  files_.mutable_files()->AddAllocated(opened_files_[std::to_underlying(id)].owner.release());
+  open_file_ = nullptr;
+  return {};
+}
+
+void PartEncoder::RemoveFile(OpenFileId id) {
+  const auto& [file, owner] = opened_files_.at(std::to_underlying(id));
+  DEED_CHECK(owner == nullptr && paths_.erase(file->path()) == 1);
+  file->clear_path();
+  ++removed_file_count_;
+}
+
 Status PartEncoder::Append(std::string_view bytes) {
   if (open_file_ == nullptr) {
-    return MakeError(StatusCode::kInvalidArgument, "Append requires an earlier BeginFile");
+    return MakeMissingFileError();
   }
   if (bytes.size() > kMaxPartBytes - part_size_) {
     return MakeError(StatusCode::kTooLarge, "the part exceeds the limit of {} bytes",
@@ -52,6 +93,7 @@ Status PartEncoder::CutExtent() {
 }
 
 Result<FinishedPart> PartEncoder::Finish() {
+  DEED_CHECK(static_cast<size_t>(files_.files_size()) == paths_.size() + removed_file_count_);
   DEED_RETURN_IF_ERROR(EndFile());
   // A part that waits for one blob loses no round trip by a second, which can be deduplicated.
   const bool has_objects = object_count_ > (pack_.extents.empty() ? 0U : 1U);
@@ -62,6 +104,9 @@ Result<FinishedPart> PartEncoder::Finish() {
   HashedObject packed = HashExtents(std::move(pack_.extents));
   DEED_ASSIGN_OR_RETURN(pb::Content content,
                         BuildPartContent(std::move(files_), {&packed.layout, 1}));
+  if (content.spans().empty()) {  // Only removed files have bytes.
+    packed.payload.Clear();
+  }
   return FinishedPart(InlinePart{std::move(content), std::move(packed.payload)});
 }
 

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <memory>
 #include <string_view>
 #include <utility>
 #include <variant>
@@ -44,6 +45,12 @@ struct ObjectPart {
 
 using FinishedPart = std::variant<InlinePart, ObjectPart>;
 
+// Identifies a file of PartEncoder::OpenFile. A later file has a greater id.
+enum class OpenFileId : uint32_t {};
+
+// The error of an Append that has no current file.
+Status MakeMissingFileError();
+
 // Any thread may use an encoder, one at a time. It hashes only an inline part, in Finish. After an
 // error or Finish, only TakeObjects is valid.
 class PartEncoder {
@@ -54,6 +61,17 @@ class PartEncoder {
   Status BeginFile(std::string_view path);
   Status Append(std::string_view bytes);
   Result<FinishedPart> Finish();
+
+  // Fails, and changes nothing, if the part cannot get a file at `path`.
+  Status CheckNewFile(std::string_view path) const;
+  // Ends the file of BeginFile, and adds one that stays open until CloseFile, which must precede
+  // Finish. Append extends the file that SelectFile has selected. The caller may turn to another
+  // file only after a whole chunk or CloseFile.
+  Result<OpenFileId> OpenFile(std::string_view path);
+  void SelectFile(OpenFileId id);
+  Status CloseFile(OpenFileId id);
+  // Leaves a closed file out of the manifest. It still counts toward the limits of the part.
+  void RemoveFile(OpenFileId id);
 
   // Starts a new extent within the open file, as where a Concatenate has joined two files.
   Status CutExtent();
@@ -72,6 +90,12 @@ class PartEncoder {
   uint64_t part_size() const { return part_size_; }
 
  private:
+  // A file enters `files_` when it is closed, since that list must have the order of the packs.
+  struct OpenedFile {
+    pb::File* file = nullptr;
+    std::unique_ptr<pb::File> owner;  // Null once it is closed.
+  };
+
   Status CheckPathIsUnused(std::string_view path) const;
   Status EndFile();
   Status EndExtent(bool is_packed);
@@ -80,7 +104,9 @@ class PartEncoder {
   EncoderOptions options_;
   pb::FileList files_;
   pb::File* open_file_ = nullptr;
-  absl::btree_set<std::string_view> paths_;  // Views of the paths in `files_`.
+  std::vector<OpenedFile> opened_files_;  // By id.
+  size_t removed_file_count_ = 0;
+  absl::btree_set<std::string_view> paths_;  // Views of the paths of all files.
   std::vector<UnhashedObject> objects_;
   ExtentBuilder extent_;
   UnhashedObject pack_;  // Its index is valid while it has extents.

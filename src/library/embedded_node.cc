@@ -154,8 +154,7 @@ OperationId EmbeddedNode::CreateOperationId() {
 }
 
 std::unique_ptr<PartWriter> EmbeddedNode::CreatePartWriter(std::chrono::milliseconds timeout) {
-  return std::make_unique<BlockingPartWriter>(service().CreatePartWriter(service().account()),
-                                              calls_, timeout);
+  return CreateBlockingPartWriter(service().CreatePartWriter(service().account()), calls_, timeout);
 }
 
 void EmbeddedNode::CommitAsync(Transaction transaction, Callback<Outcome> callback) {

@@ -15,8 +15,17 @@ struct ClassLimits {
 };
 
 // By MemoryClass.
-constexpr auto kClassLimits = std::to_array<ClassLimits>(
-    {{0, 100}, {1, 100}, {2, 33}, {2, 10}, {2, 33}, {2, 33}, {3, 45}, {3, 33}, {3, 33}, {4, 100}});
+constexpr auto kClassLimits = std::to_array<ClassLimits>({{0, 100},
+                                                          {1, 100},
+                                                          {2, 33},
+                                                          {2, 10},
+                                                          {2, 33},
+                                                          {2, 33},
+                                                          {3, 45},
+                                                          {3, 33},
+                                                          {3, 33},
+                                                          {4, kOpenFilesPercent},
+                                                          {4, 100}});
 
 // Every other byte that large parts may use raises their rate on a store with latency.
 constexpr uint64_t kMaxHeadroomUnitBytes = uint64_t{16} << 20;

@@ -29,8 +29,12 @@ enum class MemoryClass : uint8_t {
   kReadAhead,    // File bytes that a stream requests before its consumer does.
   kBulkReply,    // A page of the feed, an outcome, a list of views, or a resolve of wide parts.
   kUploadInput,  // The undecoded bytes of a streamed body.
+  kOpenFiles,    // The incomplete chunks of files that are open together. Nothing waits for it.
   kLargePart,    // The chunks and packs of a larger part.
 };
+
+// The share of the budget that kOpenFiles may use.
+inline constexpr uint64_t kOpenFilesPercent = 25;
 
 // Covers a part of 256 KiB with its checksums or its tar headers.
 inline constexpr uint64_t kMaxSmallReservationBytes = uint64_t{288} << 10;

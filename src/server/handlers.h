@@ -10,10 +10,14 @@ Task<Status> HandleRemove(ApiRequest& request);
 Task<Status> HandleDrop(ApiRequest& request);
 Task<Status> HandleSnapshot(ApiRequest& request);
 Task<Status> HandleTransaction(ApiRequest& request);
-Task<Status> HandleCreateUpload(ApiRequest& request);
-Task<Status> HandleDeleteUpload(ApiRequest& request);
 Task<Status> HandleWaitForOperation(ApiRequest& request);
 Task<Status> HandleAbortOperation(ApiRequest& request);
+
+Task<Status> HandleCreateUpload(ApiRequest& request);
+Task<Status> HandleOpenUpload(ApiRequest& request);
+Task<Status> HandleUploadFile(ApiRequest& request);
+Task<Status> HandleFinishUpload(ApiRequest& request);
+Task<Status> HandleDeleteUpload(ApiRequest& request);
 
 Task<Status> HandleResolve(ApiRequest& request);
 Task<Status> HandleReadFile(ApiRequest& request);

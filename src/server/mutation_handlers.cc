@@ -146,6 +146,12 @@ Task<Status> HandleTransaction(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(Json body, co_await ReadJsonBody(request));
   DEED_CO_ASSIGN_OR_RETURN(std::vector<Mutation> mutations,
                            DecodeMutations(std::exchange(body, {}), find_upload));
+  for (const std::string& upload_id : upload_ids) {
+    if (uploads.FindOpenUpload(upload_id) != nullptr) {
+      co_return MakeError(StatusCode::kInvalidArgument, "upload {} is still open; finish it first",
+                          QuoteText(upload_id));
+    }
+  }
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, std::move(mutations)));
   for (const std::string& upload_id : upload_ids) {
     if (outcome.kind == OutcomeKind::kUnresolved) {
@@ -155,22 +161,6 @@ Task<Status> HandleTransaction(ApiRequest& request) {
     }
   }
   co_return co_await RespondWithOutcome(request, outcome);
-}
-
-Task<Status> HandleCreateUpload(ApiRequest& request) {
-  DEED_CO_ASSIGN_OR_RETURN(StagedPart part, co_await StageArchive(request));
-  const std::string upload_id = EncodeHex(ViewBytes(request.GetLoop().GenerateBytes<16>()));
-  DEED_CO_RETURN_IF_ERROR(request.context.uploads.Add(upload_id, std::move(part.upload), part.size,
-                                                      part.manifest_bytes));
-  co_return co_await request.RespondWithJson({{"upload_id", upload_id}});
-}
-
-Task<Status> HandleDeleteUpload(ApiRequest& request) {
-  if (!request.context.uploads.Remove(request.name)) {
-    co_return MakeError(StatusCode::kNotFound, "upload {} is not staged on this node",
-                        QuoteText(request.name));
-  }
-  co_return co_await request.RespondWithJson({{"upload_id", request.name}});
 }
 
 Task<Status> HandleWaitForOperation(ApiRequest& request) {

@@ -14,6 +14,10 @@ namespace {
 
 constexpr size_t kMaxLookupsInFlight = 8;
 
+uint64_t CountUploadBytes(uint64_t part_bytes, uint64_t manifest_bytes) {
+  return std::min(part_bytes, kNonBlockingPartBytes) + manifest_bytes;
+}
+
 }  // namespace
 
 UploadRegistry::UploadRegistry(Runtime& runtime, UploadLimits limits, CommitLookup find_commit)
@@ -26,7 +30,7 @@ UploadRegistry::UploadRegistry(Runtime& runtime, UploadLimits limits, CommitLook
 
 Status UploadRegistry::Add(const std::string& upload_id, Upload upload, uint64_t part_bytes,
                            uint64_t manifest_bytes) {
-  const uint64_t bytes = std::min(part_bytes, kNonBlockingPartBytes) + manifest_bytes;
+  const uint64_t bytes = CountUploadBytes(part_bytes, manifest_bytes);
   if (entries_.size() >= limits_.max_count || counted_bytes_ + bytes > limits_.max_bytes) {
     return MakeError(StatusCode::kOverloaded,
                      "staged uploads reach the limit of {} uploads or {} buffered bytes; commit or "
@@ -39,14 +43,43 @@ Status UploadRegistry::Add(const std::string& upload_id, Upload upload, uint64_t
   return {};
 }
 
+Status UploadRegistry::AddOpenUpload(const std::string& upload_id,
+                                     std::shared_ptr<OpenUpload> open_upload) {
+  DEED_RETURN_IF_ERROR(Add(upload_id, nullptr, kNonBlockingPartBytes));
+  entries_.back().open_upload = std::move(open_upload);
+  return {};
+}
+
+// The manifest may exceed the limit, since a refusal would discard all files that were received.
+void UploadRegistry::FinishOpenUpload(const std::string& upload_id, Upload upload,
+                                      uint64_t part_bytes, uint64_t manifest_bytes) {
+  if (Entry* entry = RenewEntry(upload_id); entry != nullptr && entry->open_upload != nullptr) {
+    entry->open_upload = nullptr;
+    entry->upload = std::move(upload);
+    counted_bytes_ -=
+        std::exchange(entry->counted_bytes, CountUploadBytes(part_bytes, manifest_bytes));
+    counted_bytes_ += entry->counted_bytes;
+  }
+}
+
 Upload UploadRegistry::Find(const std::string& upload_id) {
+  const Entry* entry = RenewEntry(upload_id);
+  return entry == nullptr ? nullptr : entry->upload;
+}
+
+std::shared_ptr<OpenUpload> UploadRegistry::FindOpenUpload(const std::string& upload_id) {
+  const Entry* entry = RenewEntry(upload_id);
+  return entry == nullptr ? nullptr : entry->open_upload;
+}
+
+UploadRegistry::Entry* UploadRegistry::RenewEntry(const std::string& upload_id) {
   const auto found = entries_by_id_.find(upload_id);
   if (found == entries_by_id_.end()) {
     return nullptr;
   }
   found->second->expiry_time = GetExpiryTime();
   entries_.splice(entries_.end(), entries_, found->second);
-  return found->second->upload;
+  return &*found->second;
 }
 
 bool UploadRegistry::Remove(const std::string& upload_id) {

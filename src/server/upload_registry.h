@@ -13,6 +13,8 @@
 
 namespace deed {
 
+class OpenUpload;
+
 struct UploadLimits {
   size_t max_count = 10'000;
   // Bounds the node's buffer space that staged uploads can occupy. An upload counts with at most
@@ -34,8 +36,16 @@ class UploadRegistry {
   Status Add(const std::string& upload_id, Upload upload, uint64_t part_bytes,
              uint64_t manifest_bytes = 0);
 
-  // Returns null for an unknown id, and otherwise restarts the upload's idle timeout.
+  // Until it is finished, an open upload counts as a large part. Fails like Add.
+  Status AddOpenUpload(const std::string& upload_id, std::shared_ptr<OpenUpload> open_upload);
+  // Has no effect unless the id is that of an open upload.
+  void FinishOpenUpload(const std::string& upload_id, Upload upload, uint64_t part_bytes,
+                        uint64_t manifest_bytes);
+
+  // Both restart the upload's idle timeout. They return null for an unknown id, and for an upload
+  // of the other kind.
   Upload Find(const std::string& upload_id);
+  std::shared_ptr<OpenUpload> FindOpenUpload(const std::string& upload_id);
 
   // Returns false for an unknown id.
   bool Remove(const std::string& upload_id);
@@ -53,8 +63,11 @@ class UploadRegistry {
     uint64_t counted_bytes = 0;
     TimePoint expiry_time;
     bool has_unresolved_operation = false;
+    std::shared_ptr<OpenUpload> open_upload = nullptr;  // Set instead of `upload`.
   };
 
+  // Returns null for an unknown id.
+  Entry* RenewEntry(const std::string& upload_id);
   void EraseEntry(std::list<Entry>::iterator entry);
   TimePoint GetExpiryTime() const { return runtime_.GetTime() + limits_.idle_timeout; }
   Task<> ExpireUploads();

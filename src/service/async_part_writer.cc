@@ -101,8 +101,7 @@ Task<Status> AsyncPartWriter::WaitForMemory(Duration timeout) {
   DEED_CO_RETURN_IF_ERROR(CheckState());
   is_large_ = true;
   // A large part's reservation falls short only after an object, so a short pack is all it keeps.
-  file_memory_.SetSize(encoder_->GetOpenBytes());
-  file_memory_.SetClass(MemoryClass::kMediumPart);
+  ReleaseSpareMemory();
   co_return RecordError(co_await area_->transfers().WaitForMemory(
       *runtime_, file_memory_, MemoryClass::kLargePart, GetLargeReservationBytes(), timeout));
 }
@@ -122,6 +121,42 @@ Status AsyncPartWriter::CutExtent() {
   DEED_RETURN_IF_ERROR(RecordError(encoder_->CutExtent()));
   SendObjects();
   return {};
+}
+
+Result<OpenFileId> AsyncPartWriter::OpenFile(std::string_view path) {
+  DEED_RETURN_IF_ERROR(CheckState());
+  DEED_RETURN_IF_ERROR(encoder_->CheckNewFile(path));
+  Result<OpenFileId> id = encoder_->OpenFile(path);
+  DEED_RETURN_IF_ERROR(RecordError(id.status()));
+  SendObjects();
+  DEED_RETURN_IF_ERROR(ReserveFileEntry(path));
+  return id;
+}
+
+Status AsyncPartWriter::SelectFile(OpenFileId id) {
+  DEED_RETURN_IF_ERROR(CheckState());
+  encoder_->SelectFile(id);
+  return {};
+}
+
+Status AsyncPartWriter::CloseFile(OpenFileId id) {
+  DEED_RETURN_IF_ERROR(CheckState());
+  DEED_RETURN_IF_ERROR(RecordError(encoder_->CloseFile(id)));
+  SendObjects();
+  return {};
+}
+
+Status AsyncPartWriter::RemoveFile(OpenFileId id) {
+  DEED_RETURN_IF_ERROR(CheckState());
+  encoder_->RemoveFile(id);
+  return {};
+}
+
+void AsyncPartWriter::ReleaseSpareMemory() {
+  if (is_large_ && encoder_ != nullptr) {
+    file_memory_.SetSize(encoder_->GetOpenBytes());
+    file_memory_.SetClass(MemoryClass::kMediumPart);
+  }
 }
 
 Result<Upload> AsyncPartWriter::Finish() {

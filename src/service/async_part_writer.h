@@ -42,9 +42,19 @@ class AsyncPartWriter {
 
   // See PartEncoder.
   Status CutExtent();
+  // A path that the part cannot get fails only this call.
+  Result<OpenFileId> OpenFile(std::string_view path);
+  Status SelectFile(OpenFileId id);
+  Status CloseFile(OpenFileId id);
+  Status RemoveFile(OpenFileId id);
+
+  // Returns the memory that a large part has reserved in advance, for a caller that may stay idle.
+  void ReleaseSpareMemory();
 
   Result<Upload> Finish();
 
+  // Fails if the writer has ended.
+  Status CheckState();
   // Ends the writer, and frees its buffers, unless `status` is ok. Returns `status`.
   Status RecordError(Status status);
   // Ends the writer because `size` bytes are not available at once.
@@ -54,9 +64,10 @@ class AsyncPartWriter {
   bool is_large() const { return is_large_; }
   // Zero unless the part has hundreds of files.
   uint64_t GetReservedManifestBytes() const { return manifest_memory_.size(); }
+  const std::shared_ptr<MemoryAccount>& account() const { return file_memory_.account(); }
+  uint64_t chunk_bytes() const { return chunk_bytes_; }
 
  private:
-  Status CheckState();
   Status ReserveFileEntry(std::string_view path);
   bool TryReserveBytes(uint64_t size);
   uint64_t GetLargeReservationBytes() const;
@@ -64,6 +75,7 @@ class AsyncPartWriter {
 
   Runtime* runtime_;
   std::shared_ptr<StagingArea> area_;
+  uint64_t chunk_bytes_ = area_->encoder_options().chunk_bytes;
   Status error_;
   std::unique_ptr<PartEncoder> encoder_;  // Null after an error or Finish.
   bool is_large_ = false;

@@ -54,7 +54,7 @@ def list_namespace_routes():
     text = re.sub(r'(?<=",)\s+(part|operation),', r' InNamespace({"\1s", "{name}"}),', text)
     routes = re.findall(r'"([A-Z]+)",\s+InNamespace\(\{(.*?)\}\)', text)
     assert len(routes) >= 18
-    return [(method, re.findall(r'"\{?(\w+)\}?"', suffix)) for method, suffix in routes]
+    return [(method, re.findall(r'"\{?([\w-]+)\}?"', suffix)) for method, suffix in routes]
 
 
 def test_every_route_of_a_namespace_refuses_another_scope(pool):

@@ -1,0 +1,147 @@
+#include "library/file_buffers.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+#include <filesystem>
+#include <system_error>
+
+#include "base/errors.h"
+
+namespace deed {
+namespace {
+
+// It fits in a core's cache.
+constexpr uint64_t kSpillTransferBytes = uint64_t{256} << 10;
+// A reservation grows in such steps, so that few calls take the budget's lock.
+constexpr uint64_t kTailReservationStepBytes = uint64_t{64} << 10;
+
+Status MakeSpillError(std::string_view verb, int error_number) {
+  return MakeError(StatusCode::kMisconfigured,
+                   "cannot {} the temporary file for the open files of a part: {}; set TMPDIR to a "
+                   "writable directory with free space",
+                   verb, std::generic_category().message(error_number));
+}
+
+Result<std::FILE*> CreateSpillFile() {
+  std::error_code error;
+  std::string path = std::filesystem::temp_directory_path(error) / "deed-part-XXXXXX";
+  const int descriptor = error ? -1 : mkostemp(path.data(), O_CLOEXEC);
+  if (descriptor < 0) {
+    return MakeSpillError("create", error ? error.value() : errno);
+  }
+  unlink(path.c_str());
+  std::FILE* file = fdopen(descriptor, "r+b");
+  DEED_CHECK(file != nullptr);
+  return file;
+}
+
+}  // namespace
+
+Status FileBuffers::Append(OpenFileId id, std::string_view bytes) {
+  DEED_CHECK(!bytes.empty());
+  Queue& queue = queues_[id];
+  DEED_CHECK(queue.spilled_end + queue.tail.size() + bytes.size() <= max_queue_bytes_);
+  if (!TryReserveBytes(bytes.size())) {
+    DEED_RETURN_IF_ERROR(SpillTails());
+    return SpillBytes(queue, bytes);
+  }
+  queue.tail.Append(ToAbslView(bytes));
+  tail_bytes_ += bytes.size();
+  return {};
+}
+
+uint64_t FileBuffers::GetSize(OpenFileId id) const {
+  const auto entry = queues_.find(id);
+  if (entry == queues_.end()) {
+    return 0;
+  }
+  const Queue& queue = entry->second;
+  return queue.spilled_end - queue.spilled_begin + queue.tail.size();
+}
+
+Result<std::string_view> FileBuffers::ReadPrefix(OpenFileId id) {
+  const Queue& queue = queues_.at(id);
+  if (!queue.region_offset || queue.spilled_begin == queue.spilled_end) {
+    return ToStdView(*queue.tail.chunk_begin());
+  }
+  transfer_buffer_.resize(std::min(queue.spilled_end - queue.spilled_begin, kSpillTransferBytes));
+  const ssize_t size =
+      pread(fileno(spill_file_.get()), transfer_buffer_.data(), transfer_buffer_.size(),
+            static_cast<off_t>(*queue.region_offset + queue.spilled_begin));
+  if (size <= 0) {
+    return MakeSpillError("read", size < 0 ? errno : EIO);
+  }
+  return std::string_view(transfer_buffer_).substr(0, size);
+}
+
+void FileBuffers::RemovePrefix(OpenFileId id, uint64_t size_bytes) {
+  if (size_bytes == 0) {
+    return;
+  }
+  Queue& queue = queues_.at(id);
+  const uint64_t spilled_bytes = std::min(size_bytes, queue.spilled_end - queue.spilled_begin);
+  queue.spilled_begin += spilled_bytes;
+  queue.tail.RemovePrefix(size_bytes - spilled_bytes);
+  tail_bytes_ -= size_bytes - spilled_bytes;
+  if (queue.spilled_begin == queue.spilled_end && queue.tail.empty()) {
+    if (queue.region_offset) {
+      free_region_offsets_.push_back(*queue.region_offset);
+    }
+    queues_.erase(id);
+    memory_.SetSize(tail_bytes_);
+  }
+}
+
+// The budget admits one reservation of any size to an empty class, so that needs its own limit.
+bool FileBuffers::TryReserveBytes(uint64_t added_bytes) {
+  const uint64_t size_bytes = tail_bytes_ + added_bytes;
+  return size_bytes <= memory_.size() ||
+         (size_bytes <= memory_.account()->budget->limit_bytes() * kOpenFilesPercent / 100 &&
+          memory_.TryResize(MemoryClass::kOpenFiles, size_bytes + kTailReservationStepBytes));
+}
+
+Status FileBuffers::SpillTails() {
+  for (auto entry = queues_.begin(); tail_bytes_ > 0; ++entry) {
+    Queue& queue = entry->second;
+    tail_bytes_ -= queue.tail.size();
+    while (!queue.tail.empty()) {
+      absl::CopyCordToString(queue.tail.Subcord(0, kSpillTransferBytes), &transfer_buffer_);
+      queue.tail.RemovePrefix(transfer_buffer_.size());
+      DEED_RETURN_IF_ERROR(SpillBytes(queue, transfer_buffer_));
+    }
+  }
+  memory_.SetSize(0);
+  return {};
+}
+
+// The file is sparse, so a region occupies only the bytes that were written to it.
+Status FileBuffers::SpillBytes(Queue& queue, std::string_view bytes) {
+  if (spill_file_ == nullptr) {
+    DEED_ASSIGN_OR_RETURN(auto* file, CreateSpillFile());
+    spill_file_.reset(file);
+  }
+  if (!queue.region_offset) {
+    if (free_region_offsets_.empty()) {
+      free_region_offsets_.push_back(region_count_++ * max_queue_bytes_);
+    }
+    queue.region_offset = free_region_offsets_.back();
+    free_region_offsets_.pop_back();
+  }
+  const uint64_t region_offset = *queue.region_offset;
+  while (!bytes.empty()) {
+    const ssize_t size = pwrite(fileno(spill_file_.get()), bytes.data(), bytes.size(),
+                                static_cast<off_t>(region_offset + queue.spilled_end));
+    if (size < 0) {
+      return MakeSpillError("write", errno);
+    }
+    queue.spilled_end += size;
+    bytes.remove_prefix(size);
+  }
+  return {};
+}
+
+}  // namespace deed

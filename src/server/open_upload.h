@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "data/semaphore.h"
+#include "library/wide_part_writer.h"
+#include "runtime/task_scope.h"
+#include "server/part_stager.h"
+#include "server/request_body.h"
+
+namespace deed {
+
+Status MakeFinishedUploadError();
+
+// An upload that receives each file in a request of its own, any number of them concurrently. It
+// must outlive its Tasks. `timeout` bounds each wait for memory.
+class OpenUpload {
+ public:
+  OpenUpload(Runtime& runtime, AsyncPartWriter writer);
+
+  // Makes `body` the content of the file at `path`, and fails an earlier call for that path. Unless
+  // it succeeds, the file is incomplete. Returns its size.
+  Task<Result<uint64_t>> ReceiveFile(std::string path, BodySource body, Duration timeout);
+
+  // Fails with kPreconditionFailed, and stays open, while a file is incomplete.
+  Task<Result<StagedPart>> Finish(Duration timeout);
+
+  // Returns true once no call can succeed any more.
+  bool has_failed() const { return has_failed_; }
+
+ private:
+  struct State;
+  // It runs on a worker. Like a method of WidePartWriter, it returns false if it needs memory.
+  using Step = std::function<Result<bool>(State&)>;
+
+  // The steps run one at a time. A step completes even if its caller is cancelled, so it must own
+  // what it uses.
+  Task<Status> RunStep(Step step, Duration timeout);
+  Task<Status> RunStepExclusively(Step step, Duration timeout);
+
+  Runtime& runtime_;
+  const std::shared_ptr<State> state_;
+  Semaphore step_lock_{1};
+  uint64_t request_count_ = 0;
+  size_t receiving_file_count_ = 0;
+  bool has_failed_ = false;
+  TaskScope steps_{runtime_};
+};
+
+}  // namespace deed

@@ -1,0 +1,131 @@
+"""Uploads that receive each file in its own request follow docs/http-api.md."""
+
+import contextlib
+import http.client
+import json
+import os
+import urllib.parse
+
+from harness import format_path, run_node, wait_until
+
+MIB = 1 << 20
+
+
+class OpenUpload:
+    def __init__(self, node, namespace):
+        self.node = node
+        self.namespace = namespace
+        response = node.request("POST", format_path(namespace, "open-uploads"))
+        self.upload_id = response.expect(200).json["upload_id"]
+        self.path = format_path(namespace, "uploads", self.upload_id)
+
+    def put_file(self, path, content):
+        return self.node.request("PUT", f"{self.path}/files/{urllib.parse.quote(path)}", content)
+
+    def start_file(self, path):
+        """Returns a connection on which the chunked body is still to be sent."""
+        connection = http.client.HTTPConnection(urllib.parse.urlsplit(self.node.url).netloc)
+        connection.putrequest("PUT", f"{self.path}/files/{urllib.parse.quote(path)}")
+        connection.putheader("Transfer-Encoding", "chunked")
+        connection.putheader("Expect", "100-continue")
+        connection.endheaders()
+        assert connection.sock.recv(4096).startswith(b"HTTP/1.1 100")  # The node has the file open.
+        return contextlib.closing(connection)
+
+    def finish(self):
+        return self.node.request("POST", self.path)
+
+    def commit(self, name):
+        put = {"type": "put", "namespace": self.namespace, "name": name}
+        return self.node.commit(put | {"upload_id": self.upload_id})
+
+
+def send_chunk(connection, content):
+    connection.send(b"%x\r\n%s\r\n" % (len(content), content))
+
+
+def end_body(connection):
+    send_chunk(connection, b"")
+    response = connection.getresponse()
+    return response.status, json.loads(response.read())
+
+
+def test_interleaved_files_of_unknown_size_equal_an_archive(start_cluster):
+    node = start_cluster(1, "--in-memory", "--buffer-limit", "64MiB").nodes[0]
+    files = {f"column {index}/ü.bin": os.urandom(index * 2000) for index in range(300)}
+    files["large"] = os.urandom(17 * MIB)
+    upload = OpenUpload(node, "t")
+    with contextlib.ExitStack() as cleanup:
+        connections = {path: cleanup.enter_context(upload.start_file(path)) for path in files}
+        for offset in range(0, len(files["large"]), 50_000):
+            for path, content in files.items():
+                if piece := content[offset : offset + 50_000]:
+                    send_chunk(connections[path], piece)
+        assert node.get_status()["buffered_bytes"] <= 64 * MIB
+        for path, connection in reversed(connections.items()):
+            assert end_body(connection) == (200, {"path": path, "size": len(files[path])})
+    upload.finish().expect(200)
+    upload.commit("wide").expect(200)
+    node.publish("t", "archive", files).expect(200)
+    assert node.read_part("t", "wide") == files
+    assert len({node.resolve("t", name).json["manifest_id"] for name in ("wide", "archive")}) == 1
+
+
+def test_interrupted_file_must_be_sent_again(cluster, namespace):
+    upload = OpenUpload(cluster.nodes[0], namespace)
+    upload.put_file("f", b"first").expect(200)
+    with upload.start_file("f") as connection:
+        send_chunk(connection, os.urandom(9 * MIB))
+    assert b"is incomplete" in upload.finish().expect(412).body
+    assert b"still open" in upload.commit("p").expect(400).body
+    with upload.start_file("f") as connection:
+        upload.put_file("f", b"last").expect(200)
+        assert end_body(connection)[0] == 412
+    for _ in range(2):
+        upload.finish().expect(200)
+    upload.put_file("g", b"late").expect(412)
+    upload.commit("p").expect(200)
+    assert cluster.nodes[1].read_part(namespace, "p") == {"f": b"last"}
+    upload.finish().expect(404)
+
+
+def test_replaced_small_files_are_left_out(start_cluster):
+    cluster = start_cluster(2, "--in-memory")
+    cluster.nodes[0].publish("t", "first", {}).expect(200)
+    for name, files in {"empty": {"a": b""}, "small": {"b": b"22", "a": b"333"}}.items():
+        upload = OpenUpload(cluster.nodes[1], "t")
+        for path, content in [("a", b"replaced"), *files.items()]:
+            upload.put_file(path, content).expect(200)
+        upload.finish().expect(200)
+        upload.commit(name).expect(200)
+        assert cluster.nodes[0].read_part("t", name) == files
+    cluster.run_deed("fsck", "--verify-data")
+
+
+def test_bad_path_loses_no_file(cluster, namespace):
+    upload = OpenUpload(cluster.nodes[0], namespace)
+    upload.put_file("a", b"1").expect(200)
+    for path in ("a/b", "../c", "d//e", "n" * 1025):
+        assert upload.put_file(path, b"2").status in (400, 413)
+    upload.finish().expect(200)
+    upload.commit("p").expect(200)
+    assert cluster.nodes[0].read_part(namespace, "p") == {"a": b"1"}
+
+
+def test_release_ends_the_requests_and_frees_the_memory(start_cluster):
+    node = start_cluster(1, "--in-memory").nodes[0]
+    upload = OpenUpload(node, "t")
+    with upload.start_file("f") as connection:
+        upload.put_file("g", os.urandom(100_000)).expect(200)
+        node.request("DELETE", upload.path).expect(200)
+        assert end_body(connection)[0] == 404
+    wait_until(lambda: node.get_status()["buffered_bytes"] == 0)
+
+
+def test_unusable_temporary_directory_fails_the_upload(start_cluster, tmp_path):
+    options = ("--server-id", "no-disk", "--listen", "127.0.0.1:0", "--buffer-limit", "16MiB")
+    env = start_cluster(1, "--in-memory").env | {"TMPDIR": str(tmp_path / "absent")}
+    with run_node(tmp_path / "node.log", *options, env=env) as node:
+        upload = OpenUpload(node, "t")
+        assert b"TMPDIR" in upload.put_file("f", bytes(5 * MIB)).body
+        upload.finish().expect(404)
