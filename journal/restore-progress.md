@@ -9,8 +9,8 @@ triage found five more in the gaps between them. It also guessed a drop from an 
 
 ## The design
 
-A target has one record: a guard, and one run for each call. One listing reads it at one instant, and every transaction replaces the guard on the condition of its
-version (S90). So every decision is a function of the current runs, and there is no first transaction with other rules.
+A target has one record: a guard, and one run for each call. One listing reads it at one instant. A call registers its run, which replaces the guard. Every
+transaction then requires the versions of the guard and of the unfinished runs that may overlap it (S90). So every decision is a function of the current runs, in the last transaction as in the first.
 
 | Question | Answer |
 |---|---|
@@ -27,7 +27,8 @@ them. It searches the listing only for the bound of an unfinished run with anoth
 
 | Option | Why not |
 |---|---|
-| Refuse a restore while another into its target is unfinished | An abandoned restore would block the target, and concurrent undos of two partitions work in 0.4.0. Taking turns on one guard gives the same order without a lock. |
+| Refuse a restore while another into its target is unfinished | An abandoned restore would block the target, and concurrent undos of two partitions work in 0.4.0. |
+| Let every transaction replace the guard, without a registration | This was built first, on the wrong guess that random delays would make the turns cheap. See the table below. |
 | One list of ranges in one attribute | A thousand partitions that are restored one at a time exceed the 16 KiB of attributes. |
 | The set of restored source versions | It needs no ranges, but keeps about 3 bytes for each restored part for good. |
 | Let a drop remove the record in its transaction | Every drop would take two phases, and have `.deed-restore` as its home. |
@@ -44,5 +45,19 @@ version kept no history of drops, so a processed name that is absent fails the r
 
 ## Costs
 
-The rules are fewer, but the code is not smaller. The files of restores in `src/service` grew from 892 to about 1,500 lines, of which 160 read the records of 0.4.0. The drop
+The rules are fewer, but the code is not smaller. The files of restores in `src/service` grew from 892 to about 1,600 lines, of which 160 read the records of 0.4.0. The drop
 history adds about 150 lines to the catalog. Most of the growth locates ranges by digests, and shares progress between prefixes.
+
+These are the seconds of undos through HTTP, with two nodes on the `s3` model. Each is one run, or three for one part, on 32 cores with a load average of about 55.
+
+| Case | 0.4.0 | Every transaction replaces the guard | With registration |
+|---|---|---|---|
+| One part | 0.8 to 0.9 | 0.6 | 0.7 to 0.9 |
+| 20,000 parts | 14.7 | 15.7 | 14.9 |
+| The same twice, at the same time | 16.3 | 18.5 | 12.0 |
+| 4 prefixes of 100 parts at the same time | 1.0 | 3.7 | 1.1 |
+| 20 such prefixes | 1.2 | 26.5 | 1.0 |
+| 50 such prefixes | 1.5 | 40.5, and some got 503 | 1.8 |
+
+The first check of the simulator reported a restore after a drop in seed 792, which had no drop. A merge that spans two changes leaves the oracle's target empty in between. The check
+now recognizes merged parts by their names.

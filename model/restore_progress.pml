@@ -33,7 +33,8 @@ bit drop_position;
 byte bind_count[3];
 
 /* The record. The run of a call has processed the names from `first` to before `end`. */
-byte guard_version;
+byte guard_version; /* the number of registered runs */
+bit is_registered[3];
 byte sequence[3];
 byte first[3];
 byte end[3];
@@ -66,6 +67,21 @@ inline find_history() {
     other = 0
 }
 
+/* The `end` of a run stands for its version. NO_RUN marks a run that is not required. */
+inline read_versions() {
+    read_version = guard_version;
+    for (other : 0 .. CALL_COUNT - 1) {
+        next_sequence = (sequence[_pid] == 0 && sequence[other] >= next_sequence ->
+                         sequence[other] + 1 : next_sequence);
+        read_end[other] = (is_registered[other] && other != _pid &&
+                           (first[other] <= position || restarts[other] || restarts[_pid]) ->
+                           end[other] : NO_RUN)
+    }
+    other = 0
+}
+
+#define HAS_CHANGED(run) (read_end[run] != NO_RUN && read_end[run] != end[run])
+
 inline commit_transaction() {
     if
     :: binds && !is_bound[NAME] ->
@@ -75,27 +91,27 @@ inline commit_transaction() {
         assert(!(is_bound[1] && is_bound[2]))
     :: else
     fi;
-    guard_version++;
-    sequence[_pid] = (sequence[_pid] == 0 -> guard_version : sequence[_pid]);
+    sequence[_pid] = (sequence[_pid] == 0 -> next_sequence : sequence[_pid]);
     position++;
     end[_pid] = position
 }
 
 active [CALL_COUNT] proctype restore() {
-    byte position, read_version, earlier, other;
+    byte position, read_version, read_end[3], next_sequence, earlier, other;
     bit fence, binds, has_failed;
     atomic {
 #ifndef SCENARIO_STATES
         if :: _pid != 1 -> first[_pid] = 0 :: _pid != 0 -> first[_pid] = 1 fi;
         if :: restarts[_pid] = (_pid == 2) :: skip fi;
 #endif
-        position = first[_pid]; fence = drop_position; start_position[_pid] = fence
+        position = first[_pid]; fence = drop_position; start_position[_pid] = fence;
+        is_registered[_pid] = 1; guard_version++
     }
     do
     :: position == 2 -> break
     :: else ->
         d_step {
-            read_version = guard_version;
+            read_versions();
 #ifdef SCENARIO_STATES
             earlier = NO_RUN
 #else
@@ -128,9 +144,13 @@ active [CALL_COUNT] proctype restore() {
 #ifndef MUTANT_UNDO_IGNORES_GUARD
             :: read_version != guard_version
 #endif
+#ifndef MUTANT_UNDO_IGNORES_CONCURRENT_RUNS
+            :: HAS_CHANGED(0) || HAS_CHANGED(1) || HAS_CHANGED(2)
+#endif
             :: else -> commit_transaction()
             fi;
-            read_version = 0; binds = 0
+            read_version = 0; next_sequence = 0; binds = 0;
+            read_end[0] = 0; read_end[1] = 0; read_end[2] = 0
         }
     od;
     skip;

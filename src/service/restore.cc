@@ -184,7 +184,16 @@ class Restorer {
     co_return Status();
   }
 
-  // Another request has committed a transaction for the target.
+  Task<Status> RegisterRun() {
+    DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                             co_await core_.Commit({.mutations = record_.CreateRegistration(),
+                                                    .timeout = request_.timeout}));
+    if (outcome.kind != OutcomeKind::kCommitted) {
+      co_return Status(StatusCode::kUnavailable, outcome.message);
+    }
+    co_return co_await ReloadRecord();
+  }
+
   Task<Status> ReloadRecord() {
     DEED_CO_RETURN_IF_ERROR(co_await record_.Load());
     const std::optional<RestoreReport> point = record_.FindEarlierPoint();
@@ -242,6 +251,10 @@ class Restorer {
         conflicts_.reset();
       }
       DEED_CO_ASSIGN_OR_RETURN(parts, co_await SelectAbsentParts(page, std::move(parts)));
+      if (!record_.is_registered()) {  // A request that has failed before this stores nothing.
+        DEED_CO_RETURN_IF_ERROR(co_await RegisterRun());
+        continue;
+      }
       DEED_CO_ASSIGN_OR_RETURN(
           const size_t count, co_await copier_.StageCopies(
                                   std::span(parts).first(std::min(parts.size(), max_part_count_))));
@@ -361,11 +374,12 @@ class Restorer {
     DEED_CO_RETURN_IF_ERROR(outcome.status());
     if (outcome->kind == OutcomeKind::kCommitted && outcome->evidence) {
       record_.RecordCommit(processed, is_last, *outcome);
-      CountBoundParts(parts, std::span(outcome->parts).subspan(first_index));
+      CountBoundParts(parts, std::span(outcome->parts).subspan(1));
       max_part_count_ = std::min(2 * max_part_count_, page_size_);
       co_return Status();
     }
-    if (outcome->kind == OutcomeKind::kCommitted || outcome->mutation_index == 0) {
+    if (outcome->kind == OutcomeKind::kCommitted ||
+        outcome->mutation_index.value_or(first_index) < first_index) {
       DEED_CO_RETURN_IF_ERROR(co_await WaitAfterConflict());
       co_return co_await ReloadRecord();
     }
@@ -374,7 +388,7 @@ class Restorer {
       DEED_CO_RETURN_IF_ERROR(co_await WaitAfterConflict());
       co_return co_await ReadDrops();
     }
-    if (!outcome->mutation_index || *outcome->mutation_index < first_index) {
+    if (!outcome->mutation_index) {
       co_return Status(StatusCode::kUnavailable, outcome->message);
     }
     co_return co_await HandleRefusal(parts.subspan(*outcome->mutation_index - first_index),

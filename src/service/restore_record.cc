@@ -43,6 +43,12 @@ bool HaveSameState(const pb::RestoreRun& a, const pb::RestoreRun& b) {
                                     !a.selector().empty() && a.selector() == b.selector());
 }
 
+// The digest of a longer prefix does not show whether it starts with `prefix`.
+bool MayOverlap(const pb::RestoreRun& run, std::string_view prefix) {
+  return GetNameSize(run.prefix_digest()) > prefix.size() ||
+         HasPrefixWithDigest(prefix, run.prefix_digest());
+}
+
 pb::RestoreRun ExtendRun(pb::RestoreRun run, std::span<const PartInfo> parts, bool is_last) {
   DEED_CHECK(!run.is_finished() && (is_last || !parts.empty()));
   if (!parts.empty()) {
@@ -86,19 +92,22 @@ Task<Status> RestoreRecord::Load() {
   PartIterator parts(runtime_, core_, kRestoreNamespace,
                      {.prefix = guard_name_, .limit = kMaxListLimit, .include_attributes = true},
                      request_.timeout);
-  guard_version_.reset();
+  versions_.clear();
   runs_.clear();
+  unstarted_runs_.clear();
   while (parts.has_more_pages()) {
-    DEED_CO_ASSIGN_OR_RETURN(std::vector<PartInfo> page, co_await parts.TakePage());
-    for (PartInfo& part : page) {
-      Attributes attributes = std::move(part.attributes).value_or(Attributes());
+    DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await parts.TakePage());
+    for (const PartInfo& part : page) {
+      versions_[part.name] = part.version;
       if (part.name == guard_name_) {
-        guard_version_ = part.version;
-      } else if (pb::RestoreRun& run = runs_.emplace_back(part.name, part.version).run;
-                 !run.ParseFromString(attributes[kRunAttribute]) || run.sequence() == 0) {
+        continue;
+      }
+      pb::RestoreRun run;
+      if (!run.ParseFromString(part.attributes.value_or(Attributes())[kRunAttribute])) {
         co_return MakeError(StatusCode::kCorrupt, "part {} of namespace {} is not a restore's run",
                             QuoteText(part.name), QuoteText(kRestoreNamespace));
       }
+      (run.sequence() == 0 ? unstarted_runs_ : runs_).push_back({part.name, run});
     }
   }
   std::ranges::sort(runs_, std::ranges::greater(), [](const StoredRun& stored) {
@@ -110,7 +119,7 @@ Task<Status> RestoreRecord::Load() {
 std::optional<RestoreReport> RestoreRecord::FindEarlierPoint() const {
   const std::string selector = FormatSelector(request_);
   std::optional<RestoreReport> point;
-  for (const auto& [name, version, run] : runs_) {
+  for (const auto& [name, run] : runs_) {
     const bool is_own = name == run_name_ ||
                         (request_.call_id && run.call_id() == ViewBytes(request_.call_id->bytes));
     if (!selector.empty() && run.selector() == selector &&
@@ -218,7 +227,7 @@ Task<Result<const RestoreRecord::StoredRun*>> RestoreRecord::FindContinuedRun() 
 // restore binds nothing, so its success must mean that the target has the state.
 Task<Result<bool>> RestoreRecord::ShouldRequireProcessedNames() {
   bool has_earlier_run = false;
-  for (const auto& [name, version, run] : runs_) {
+  for (const auto& [name, run] : runs_) {
     if (!request_.restarts && HaveSameState(run, run_)) {
       has_earlier_run = true;
       if (run.is_finished() && HasPrefixWithDigest(request_.prefix, run.prefix_digest()) &&
@@ -332,12 +341,9 @@ std::string RestoreRecord::EncodeRevision(const pb::RestoreRun& run,
 
 Task<Result<std::optional<std::string>>> RestoreRecord::StartTargetCheck() {
   std::string versions;
-  for (const auto& [name, version, run] : runs_) {
-    // The digest of a longer prefix does not show whether it starts with this one.
-    const bool may_overlap = GetNameSize(run.prefix_digest()) > request_.prefix.size() ||
-                             HasPrefixWithDigest(request_.prefix, run.prefix_digest());
-    if (may_overlap && !HaveSameRevision(run, run_)) {
-      versions += version + " ";
+  for (const auto& [name, run] : runs_) {
+    if (MayOverlap(run, request_.prefix) && !HaveSameRevision(run, run_)) {
+      versions += versions_.at(name) + " ";
     }
   }
   const uint64_t digest = ComputeNameDigest(versions);
@@ -352,24 +358,51 @@ Task<Result<std::optional<std::string>>> RestoreRecord::StartTargetCheck() {
   co_return std::optional(std::move(min_name));
 }
 
+std::vector<Mutation> RestoreRecord::CreateRegistration() const {
+  pb::RestoreRun unstarted;
+  unstarted.set_call_id(run_.call_id());
+  unstarted.set_prefix_digest(run_.prefix_digest());
+  unstarted.set_restarts(run_.restarts());
+  const auto upload = std::make_shared<EmptyUpload>();
+  return {Put{.namespace_name = kRestoreNamespace,
+              .name = guard_name_,
+              .upload = upload,
+              .overwrite = true},
+          Put{.namespace_name = kRestoreNamespace,
+              .name = run_name_,
+              .upload = upload,
+              .attributes = {{kRunAttribute, unstarted.SerializeAsString()}}}};
+}
+
 std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> parts,
                                                      bool is_last) const {
-  const auto upload = std::make_shared<EmptyUpload>();
-  return {
-      Put{.namespace_name = kRestoreNamespace,
-          .name = guard_name_,
-          .upload = upload,
-          .if_version = guard_version_},
+  DEED_CHECK(is_registered());
+  std::vector<Mutation> mutations{
       Put{.namespace_name = kRestoreNamespace,
           .name = run_name_,
-          .upload = upload,
-          .overwrite = true,
-          .attributes = {{kRunAttribute, ExtendRun(run_, parts, is_last).SerializeAsString()}}}};
+          .upload = std::make_shared<EmptyUpload>(),
+          .if_version = versions_.at(run_name_),
+          .attributes = {{kRunAttribute, ExtendRun(run_, parts, is_last).SerializeAsString()}}},
+      Require{kRestoreNamespace, guard_name_, versions_.at(guard_name_)}};
+  PrefixIndex index(parts);
+  for (const std::vector<StoredRun>* runs : {&runs_, &unstarted_runs_}) {
+    for (const auto& [name, run] : *runs) {
+      // The check of the target, and the order of a restart, concern all names with the prefix.
+      const bool uses_prefix = !request_.keeps_existing || run_.restarts() || run.restarts();
+      if (name != run_name_ && !run.is_finished() &&
+          ((uses_prefix ? MayOverlap(run, request_.prefix)
+                        : !index.FindParts(run.prefix_digest()).empty()) ||
+           (request_.call_id && run.call_id() == run_.call_id()))) {
+        mutations.emplace_back(Require{kRestoreNamespace, name, versions_.at(name)});
+      }
+    }
+  }
+  return mutations;
 }
 
 void RestoreRecord::RecordCommit(std::span<const PartInfo> parts, bool is_last,
                                  const Outcome& outcome) {
-  guard_version_ = outcome.parts.front().version;
+  versions_[run_name_] = outcome.parts.front().version;
   run_ = ExtendRun(std::move(run_), parts, is_last);
   is_run_stored_ = true;
   if (!parts.empty()) {

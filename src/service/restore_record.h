@@ -28,9 +28,10 @@ std::string GetPoolIdBytes(const NodeCore& core);
 // Returns the `before` or the `time_ms` of `request` as text, which is empty for a revision.
 std::string FormatSelector(const RestoreRequest& request);
 
-// The record of a target consists of one run for each call, and of a guard. Each transaction of a
-// restore replaces its own run, and the guard on the condition of its version. So it commits only
-// if it was planned with the current runs of all calls.
+// The record of a target consists of one run for each call, and of a guard, which changes whenever
+// a call registers its run. Each transaction of a restore extends its own run, and requires the
+// versions of the guard and of the runs that concern it. So it commits only if its plan is still
+// right.
 class RestoreRecord {
  public:
   struct NameHistory {
@@ -67,8 +68,14 @@ class RestoreRecord {
   // the previous call, returns the least name from which the caller must check the target.
   Task<Result<std::optional<std::string>>> StartTargetCheck();
 
-  // Returns the first mutations of the transaction that processes the next `parts`. The one at
-  // index 0 is refused if the record has changed.
+  // A run must be registered, and the record loaded after that, before its first transaction.
+  bool is_registered() const {
+    return versions_.contains(run_name_) && versions_.contains(guard_name_);
+  }
+  std::vector<Mutation> CreateRegistration() const;
+
+  // Returns the first mutations of the transaction that processes the next `parts`. One of them is
+  // refused if the record has changed in a way that concerns it.
   std::vector<Mutation> CreateMutations(std::span<const PartInfo> parts, bool is_last) const;
   // `outcome` is the commit of that transaction.
   void RecordCommit(std::span<const PartInfo> parts, bool is_last, const Outcome& outcome);
@@ -76,8 +83,7 @@ class RestoreRecord {
  private:
   struct StoredRun {
     std::string name;
-    std::string version;
-    pb::RestoreRun run = {};
+    pb::RestoreRun run;
   };
 
   Result<pb::RestoreRun> CreateRun(const RestoreReport& point, pb::DropFence fence) const;
@@ -97,9 +103,10 @@ class RestoreRecord {
   NodeCore& core_;
   const RestoreRequest& request_;
   const std::string pool_id_;
-  const std::string guard_name_;  // The prefix of the names of the runs.
-  std::optional<std::string> guard_version_;
-  std::vector<StoredRun> runs_;  // Newest first.
+  const std::string guard_name_;                 // The prefix of the names of the runs.
+  std::map<std::string, std::string> versions_;  // Of the guard and the runs, by name.
+  std::vector<StoredRun> runs_;                  // Newest first.
+  std::vector<StoredRun> unstarted_runs_;  // They are only registered, and have no `sequence`.
   pb::RestoreRun run_;
   std::string run_name_;
   bool is_run_stored_ = false;

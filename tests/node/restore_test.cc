@@ -282,7 +282,7 @@ TEST_F(RestoreTest, CallContinuesWithItsSelectorAndRepeatsAnyRequest) {
   EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(3499));
 }
 
-TEST_F(RestoreTest, ConcurrentRestoresOfManyPrefixesAllSucceed) {
+TEST_F(RestoreTest, RestoresOfDifferentPrefixesRunInParallel) {
   const RestoreRequest whole = FillAndDrop(320);
   const auto restore_prefix = [&](size_t index) -> Task<Status> {
     RestoreRequest request = whole;
@@ -290,7 +290,9 @@ TEST_F(RestoreTest, ConcurrentRestoresOfManyPrefixesAllSucceed) {
     request.keeps_existing = index % 2 == 0;
     co_return (co_await StartRestore(GetNode(), request)).status();
   };
+  const TimePoint start_time = GetNode().runtime().GetTime();
   EXPECT_TRUE(GetNode().Run(RunInParallel(GetNode().runtime(), 32, 32, restore_prefix)).ok());
+  EXPECT_LT(GetNode().runtime().GetTime() - start_time, 500ms);  // Of virtual time.
   EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(320));
 }
 
