@@ -61,7 +61,9 @@ class OperationIdScenario {
       DisturbNode(random_.DrawElement(nodes_));
     }
     cluster_.network().SetOptions({});
-    cluster_.scheduler().RunFor(40s);
+    cluster_.scheduler().RunFor(5s);
+    ReuseCommittedIds();
+    cluster_.scheduler().RunFor(30s);
     CheckAnswers(ListCommittedUses());
     return {.violations = reporter_.violations(), .counters = cluster_.GetCounters()};
   }
@@ -80,7 +82,10 @@ class OperationIdScenario {
 
   void StartCall(SimNode& node) {
     if (uses_.empty() || random_.DrawBool(0.4)) {
-      Use& use = AddUse(node.core().CreateOperationId());
+      // An id that is ahead of the others may move to a new generation before it has a receipt.
+      const uint64_t lag_ms = random_.DrawBool(0.05) ? 0 : id_lag_ms_;
+      Use& use = AddUse(OperationId::Create(node.runtime().GetWallTimeMs() - lag_ms,
+                                            node.runtime().GenerateBytes<16>()));
       if (random_.DrawBool(0.2)) {
         use.id = use.id.AlignWith(*use.namespace_names.begin(),
                                   random_.DrawBool(0.7) ? use.part_name : "");
@@ -93,6 +98,15 @@ class OperationIdScenario {
       return node.tasks().Spawn(LookUp(node, recent.id, random_.DrawBool(0.8) ? "t" : "a"));
     }
     node.tasks().Spawn(Submit(node, random_.DrawBool(0.6) ? AddUse(recent.id) : recent));
+  }
+
+  void ReuseCommittedIds() {
+    SimNode& node = *nodes_.front();
+    for (size_t index = uses_.size(); index-- > 0;) {
+      if (uses_[index].is_reported_committed) {
+        node.tasks().Spawn(Submit(node, AddUse(uses_[index].id)));
+      }
+    }
   }
 
   Use& AddUse(OperationId id) {
@@ -205,6 +219,7 @@ class OperationIdScenario {
   }
 
   RandomSource random_;
+  const uint64_t id_lag_ms_ = random_.DrawOneOf({0, 20'000});
   std::deque<Use> uses_;
   std::vector<Lookup> lookups_;
   Cluster cluster_;

@@ -63,6 +63,9 @@ Status ValidateControlPart(const SerializedPart& part) {
   } else if (name == kCutPartName) {
     pb::PublishedCut cut;
     is_valid = TryParse(part, cut);
+  } else if (name == kClaimLeasePartName) {
+    pb::ClaimLease lease;
+    is_valid = TryParse(part, lease) && lease.end_time_ms() <= kMaxIndex;
   } else if (name.starts_with(kViewPrefix)) {
     pb::View view;
     is_valid = TryParse(part, view) && name == GetViewPartName(view) &&

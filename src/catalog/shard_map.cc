@@ -79,8 +79,8 @@ uint32_t GetShardOfId(const pb::ShardMap& map, std::string_view operation_id) {
                         GetShardCount(map, GetGenerationOfId(map, operation_id)));
 }
 
-OperationId AlignOperationId(const OperationId& plain_id, std::string_view home_namespace,
-                             const pb::Operation& operation) {
+OperationId AlignIdWithOperation(const OperationId& plain_id, std::string_view home_namespace,
+                                 const pb::Operation& operation) {
   return plain_id.AlignWith(home_namespace, FindFirstName(operation, home_namespace));
 }
 

@@ -42,8 +42,8 @@ uint32_t GetShardOfId(const pb::ShardMap& map, std::string_view operation_id);
 
 // Returns an id whose shard is the home shard of `operation` in nearly every map. The operation
 // then needs no claim in its home.
-OperationId AlignOperationId(const OperationId& plain_id, std::string_view home_namespace,
-                             const pb::Operation& operation);
+OperationId AlignIdWithOperation(const OperationId& plain_id, std::string_view home_namespace,
+                                 const pb::Operation& operation);
 
 // Returns true if the generation of `operation_id` has several shards.
 inline bool HasSeveralHomes(const pb::ShardMap& map, std::string_view operation_id) {

@@ -9,6 +9,7 @@
 
 #include "format/peer.pb.h"
 #include "leader/change_tap.h"
+#include "leader/claim_lease.h"
 #include "leader/load_meter.h"
 #include "leader/recent_removals.h"
 #include "leader/retention_clock.h"
@@ -97,6 +98,8 @@ class ShardLeader {
   LoadMeter& load() { return load_; }
   ShardControl& control() { return control_; }
   const ShardControl& control() const { return control_; }
+  ClaimLease& claim_lease() { return claim_lease_; }
+  const ClaimLease& claim_lease() const { return claim_lease_; }
   WriteGate& gate() { return gate_; }
   ShardViews& views() { return views_; }
   const ShardViews& views() const { return views_; }
@@ -138,6 +141,7 @@ class ShardLeader {
   ShardControl control_{namespace_name(), state()};
   WriteGate gate_{control_};
   ShardViews views_{state()};
+  ClaimLease claim_lease_{state()};
   std::set<uint64_t> active_try_ids_;
   LoadMeter load_;
   uint64_t snapshot_index_ = 0;

@@ -7,6 +7,7 @@
 #include "catalog/queries.h"
 #include "format/shard_name.h"
 #include "routing/clock_monitor.h"
+#include "routing/early_claims.h"
 #include "routing/operation_encoding.h"
 #include "sharding/participant.h"
 
@@ -217,8 +218,13 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
     reply = reply->code() == pb::Reply::NO_RECEIPT ? TryAppend(execution, *home, request)
                                                    : RepeatOutcome(execution, *std::move(reply));
     if (reply) {
+      reply->set_may_have_lost_claim(MayHaveLostClaim(*home, preparation.operation));
       if (reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
-        proof = outcomes_.CreateProof(preparation.session, home, *reply, deadline);
+        if (TryGrantEarly(log, *home, preparation.operation, *reply)) {
+          runtime_.Count<"node.early_claims">();
+        } else {
+          proof = outcomes_.CreateProof(preparation.session, home, *reply, deadline);
+        }
         AddNewerMap(home->control().map(), request.message, *reply);
       }
       co_return *std::move(reply);
@@ -260,6 +266,9 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
   Preparation& preparation = execution.preparation;
   const pb::Operation& operation = preparation.operation;
   LogSession& session = *preparation.session;
+  if (MayHaveLostClaim(home, operation) && !request.message.is_id_fenced()) {  // S110
+    return MakeReply(pb::Reply::NO_RECEIPT);
+  }
   std::optional<pb::Receipt> receipt;
   if (preparation.transaction != nullptr) {  // Its references are in the intents.
     receipt = session.AppendOperation(preparation.transaction->Decide());

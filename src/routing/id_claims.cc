@@ -39,12 +39,11 @@ Task<Result<pb::Reply>> IdClaims::AnswerDeniedOperation(Denial denial, TimePoint
   if (other.refusal() == pb::Receipt::ABORTED && other.mutation_digest() == 0) {
     co_return co_await sender_.AbortInAllHomes(home_, operation_, deadline);
   }
-  DEED_CO_ASSIGN_OR_RETURN(
-      pb::Reply reply, co_await reader_.FindOutcome(home_, operation_.operation_id(), deadline));
+  DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await FindOwnReceipt(denial, deadline));
   const pb::Receipt& receipt = reply.receipt();
   if (other.has_slot()) {
-    // A version before 0.4 may have executed the operation without claims. An ABORTED receipt with
-    // its digest is only its claim in the home.
+    // The operation may have been executed with a claim that is lost, or by a version before 0.4
+    // without one. An ABORTED receipt with its digest is only its claim in the home.
     const bool is_executed = receipt.has_slot() && receipt.refusal() != pb::Receipt::ABORTED &&
                              receipt.mutation_digest() == operation_.mutation_digest();
     co_return is_executed ? reply : denial.reply;
@@ -61,6 +60,24 @@ Task<Result<pb::Reply>> IdClaims::AnswerDeniedOperation(Denial denial, TimePoint
   co_return denial.reply;
 }
 
+// S110: a delayed try with a lost claim must not be executed after the id is reported as reused, so
+// the home shard gets the claim of the other use.
+Task<Result<pb::Reply>> IdClaims::FindOwnReceipt(const Denial& denial, TimePoint deadline) {
+  const pb::Receipt& other = denial.reply.receipt();
+  if (denial.namespace_name == home_ && denial.reply.may_have_lost_claim() && other.has_slot() &&
+      !IsHomeShard(home_, GetClaimShard(home_))) {
+    pb::Request fence = CreateClaim(home_, GetHomeShard(maps_.Get(home_), home_, operation_));
+    fence.mutable_execute()->set_mutation_digest(other.mutation_digest());
+    return sender_.SendAbort(std::move(fence), deadline);
+  }
+  return reader_.FindOutcome(home_, operation_.operation_id(), deadline);
+}
+
+IdClaims::Stage IdClaims::GetStage(const std::string& namespace_name) const {
+  const auto entry = stages_.empty() ? stages_.end() : stages_.find(GetKey(namespace_name));
+  return entry == stages_.end() ? Stage::kUnclaimed : entry->second;
+}
+
 IdClaims::Key IdClaims::GetKey(const std::string& namespace_name) const {
   return {namespace_name, GetGenerationOfId(maps_.Get(namespace_name), operation_.operation_id())};
 }
@@ -75,25 +92,65 @@ uint32_t IdClaims::GetClaimShard(const std::string& namespace_name) const {
 }
 
 bool IdClaims::IsComplete(const std::string& namespace_name) const {
-  return IsHomeShard(namespace_name, GetClaimShard(namespace_name)) ||
-         granted_keys_.contains(GetKey(namespace_name));
+  const Stage stage = GetStage(namespace_name);
+  return stage == Stage::kGranted || (stage != Stage::kNeedsFence &&
+                                      IsHomeShard(namespace_name, GetClaimShard(namespace_name)));
 }
 
 Task<Status> IdClaims::AcquireInNamespace(const std::string& namespace_name, TimePoint deadline) {
+  if (GetStage(namespace_name) == Stage::kUnclaimed) {
+    DEED_CO_RETURN_IF_ERROR(co_await SendClaim(namespace_name, deadline));
+  }
+  if (GetStage(namespace_name) == Stage::kNeedsFence) {
+    DEED_CO_RETURN_IF_ERROR(co_await SendFence(namespace_name, deadline));
+  }
+  if (GetStage(namespace_name) == Stage::kFenced) {
+    DEED_CO_RETURN_IF_ERROR(co_await SendClaim(namespace_name, deadline));
+  }
+  co_return Status();
+}
+
+Task<Status> IdClaims::SendClaim(const std::string& namespace_name, TimePoint deadline) {
   if (IsComplete(namespace_name)) {
     co_return Status();
   }
-  const Key key = GetKey(namespace_name);
+  Stage& stage = stages_[GetKey(namespace_name)];
   pb::Request claim = CreateClaim(namespace_name, GetClaimShard(namespace_name));
+  claim.set_is_id_fenced(stage == Stage::kFenced);
   if (namespace_name != home_) {
     claim.mutable_execute()->mutable_claim()->set_home_namespace(home_);
   }
   runtime_.Count<"node.id_claims">();
   DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await sender_.SendAbort(std::move(claim), deadline));
-  if (IsGranted(reply)) {
-    granted_keys_.insert(key);
-  } else if (reply.code() != pb::Reply::WRONG_SHARD) {
-    denial_.emplace(namespace_name, std::move(reply));
+  if (reply.code() == pb::Reply::NO_RECEIPT) {
+    stage = Stage::kNeedsFence;
+  } else if (CheckGranted(namespace_name, std::move(reply))) {
+    stage = Stage::kGranted;
+  }
+  co_return Status();
+}
+
+// S110: claims the id in each shard that may be the home of another use with a lost claim. In the
+// operation's own home, the first of the two wins.
+Task<Status> IdClaims::SendFence(const std::string& namespace_name, TimePoint deadline) {
+  runtime_.Count<"node.id_fences">();
+  const Key key = GetKey(namespace_name);
+  std::vector<pb::Request> claims;
+  for (const uint32_t number : GetShardNumbers(maps_.Get(namespace_name), key.second)) {
+    if (number != GetClaimShard(namespace_name) && !IsHomeShard(namespace_name, number)) {
+      claims.push_back(CreateClaim(namespace_name, number));
+    }
+  }
+  size_t granted_count = 0;
+  const auto send = [&](size_t index) -> Task<Status> {
+    DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await sender_.SendAbort(claims[index], deadline));
+    reply.set_may_have_lost_claim(true);
+    granted_count += CheckGranted(namespace_name, std::move(reply)) ? 1 : 0;
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, claims.size(), claims.size(), send));
+  if (granted_count == claims.size()) {
+    stages_[key] = Stage::kFenced;
   }
   co_return Status();
 }
@@ -110,10 +167,16 @@ pb::Request IdClaims::CreateClaim(const std::string& namespace_name, uint32_t sh
   return claim;
 }
 
-// The receipt may be that of an earlier try.
-bool IdClaims::IsGranted(const pb::Reply& reply) const {
-  return reply.code() == pb::Reply::OK &&
-         reply.receipt().mutation_digest() == operation_.mutation_digest();
+// Returns true if `reply` has the receipt of the claim or of an earlier try. Records a denial.
+bool IdClaims::CheckGranted(const std::string& namespace_name, pb::Reply reply) {
+  if (reply.code() == pb::Reply::OK &&
+      reply.receipt().mutation_digest() == operation_.mutation_digest()) {
+    return true;
+  }
+  if (reply.code() != pb::Reply::WRONG_SHARD) {
+    denial_.emplace(namespace_name, std::move(reply));
+  }
+  return false;
 }
 
 Task<Status> ClaimRestoreKey(IdClaims::Dependencies dependencies, std::string namespace_name,

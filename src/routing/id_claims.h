@@ -2,6 +2,7 @@
 // shard that is not its home shard. See journal/operation-ids.md.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -45,20 +46,30 @@ class IdClaims {
   // Returns nullopt if AreComplete has become true. Fails with kUnavailable if a map has changed.
   Task<Result<std::optional<Denial>>> Acquire(TimePoint deadline);
 
+  // S110, for an operation whose home shard is that of its id. That shard's NO_RECEIPT asks for a
+  // fence, which the next Acquire logs.
+  void RequireHomeFence() { stages_[GetKey(home_)] = Stage::kNeedsFence; }
+  bool IsHomeFenced() const { return GetStage(home_) == Stage::kFenced; }
+
   // The operation must not be executed, but an earlier try may have an outcome. Returns an OK or
   // BELOW_HORIZON reply.
   Task<Result<pb::Reply>> AnswerDeniedOperation(Denial denial, TimePoint deadline);
 
  private:
   using Key = std::pair<std::string, uint32_t>;  // A namespace, and the generation of the id there.
+  enum class Stage { kUnclaimed, kNeedsFence, kFenced, kGranted };
 
+  Stage GetStage(const std::string& namespace_name) const;
   Key GetKey(const std::string& namespace_name) const;
   bool IsHomeShard(const std::string& namespace_name, uint32_t shard_number) const;
   uint32_t GetClaimShard(const std::string& namespace_name) const;
   bool IsComplete(const std::string& namespace_name) const;
   Task<Status> AcquireInNamespace(const std::string& namespace_name, TimePoint deadline);
+  Task<Status> SendClaim(const std::string& namespace_name, TimePoint deadline);
+  Task<Status> SendFence(const std::string& namespace_name, TimePoint deadline);
+  Task<Result<pb::Reply>> FindOwnReceipt(const Denial& denial, TimePoint deadline);
   pb::Request CreateClaim(const std::string& namespace_name, uint32_t shard_number) const;
-  bool IsGranted(const pb::Reply& reply) const;
+  bool CheckGranted(const std::string& namespace_name, pb::Reply reply);
 
   Runtime& runtime_;
   const ShardMapCache& maps_;
@@ -67,7 +78,8 @@ class IdClaims {
   const std::string& home_;
   const pb::Operation& operation_;
   const std::set<std::string> namespace_names_;
-  std::set<Key> granted_keys_;
+  // A lost claim does not keep its id in its generation, so each generation has its own stage.
+  std::map<Key, Stage> stages_;
   std::optional<Denial> denial_;
 };
 

@@ -156,7 +156,7 @@ std::string GetHomeNamespace(const std::vector<Mutation>& mutations) {
 
 OperationId AlignOperationId(const OperationId& plain_id, const std::vector<Mutation>& mutations) {
   const EncodedTransaction encoded = EncodeUnchecked(mutations);
-  return AlignOperationId(plain_id, encoded.home, encoded.operation);
+  return AlignIdWithOperation(plain_id, encoded.home, encoded.operation);
 }
 
 Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutations) {

@@ -61,7 +61,7 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
   operation = std::move(transaction.operation);
   operation.set_owner(identity_.server_id);
   request.caller = transaction.caller;
-  call.SetId(may_replace_id ? AlignOperationId(id, call.home, operation) : id);
+  call.SetId(may_replace_id ? AlignIdWithOperation(id, call.home, operation) : id);
   if (const Status status = co_await AttachUploads(call.submission, call.uploads, deadline);
       !status.ok()) {
     submitted_uploads_.RecordSubmission(call.uploads, CreateOperationKey(call.home, operation));
@@ -88,7 +88,7 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
     const OperationId next = CreateOperationId();
     const uint64_t timestamp_ms = std::max(next.GetTimestampMs(), reply->horizon_ms());
     call.SetId(
-        AlignOperationId(OperationId::Create(timestamp_ms, next.bytes), call.home, operation));
+        AlignIdWithOperation(OperationId::Create(timestamp_ms, next.bytes), call.home, operation));
     reply = co_await Execute(call);
   }
   if (reply.ok() && !reply->receipt().has_slot()) {
@@ -164,10 +164,14 @@ Task<Result<pb::Reply>> Submitter::RunTry(Call& call, IdClaims& claims) {
     message.set_namespace_name(
         GetShardName(call.home, GetHomeShard(map, call.home, call.operation())));
     message.set_generation(GetCurrentGeneration(map));
+    message.set_is_id_fenced(claims.IsHomeFenced());
   }
   Result<pb::Reply> reply = co_await sender_.SendOnce(call.submission, call.deadline);
   if (!reply.ok() || reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
     co_return reply;
+  }
+  if (reply->code() == pb::Reply::NO_RECEIPT) {
+    claims.RequireHomeFence();
   }
   runtime_.Count<"node.resubmissions">();
   co_return MakeError(StatusCode::kUnavailable, "the leader answered {}",

@@ -90,6 +90,19 @@ class IdClaimTest : public ::testing::Test {
         .status();
   }
 
+  // Returns the mean latency of sequential publishes into "t".
+  Duration MeasurePublishes(bool has_plain_ids) {
+    constexpr int kCount = 60;
+    const TimePoint start_time = cluster_.scheduler().GetTime();
+    for (int index = 0; index < kCount; ++index) {
+      const OperationId id = CreateId();
+      EXPECT_THAT(Commit(GetNode(), {{CreatePut(GetNode(), "t", id.ToString())},
+                                     has_plain_ids ? std::optional(id) : std::nullopt}),
+                  IsCommitted());
+    }
+    return (cluster_.scheduler().GetTime() - start_time) / kCount;
+  }
+
   sim::Cluster cluster_{{.latency = kExpressLatency}};
   std::vector<sim::SimNode*> nodes_;
 };
@@ -292,6 +305,24 @@ TEST_F(IdClaimTest, AGeneratedIdNeedsNoClaimAndCannotBeReused) {
     EXPECT_EQ(node.Run(node.core().Commit({{CreatePut(node, "t", "other")}, id})).code(),
               StatusCode::kOperationIdReused);
   }
+}
+
+TEST_F(IdClaimTest, APlainIdWaitsForOneWriteInASplitNamespace) {
+  Split("t");
+  const Duration aligned_latency = MeasurePublishes(/*has_plain_ids=*/false);
+  EXPECT_LT(MeasurePublishes(/*has_plain_ids=*/true), 1.2 * aligned_latency);
+}
+
+TEST_F(IdClaimTest, AHandoverCausesNoFence) {
+  Split("t");
+  MeasurePublishes(/*has_plain_ids=*/true);
+  const uint64_t release_count = cluster_.GetCounters()["node.releases"];
+  for (sim::SimNode* node : {nodes_[1], nodes_[2]}) {
+    node->Run(node->core().HandOverNamespaces(node->runtime().GetTime() + 10s));
+  }
+  ASSERT_GT(cluster_.GetCounters()["node.releases"], release_count);
+  MeasurePublishes(/*has_plain_ids=*/true);
+  EXPECT_EQ(cluster_.GetCounters()["node.id_fences"], 0);
 }
 
 TEST_F(IdClaimTest, ARestoreIsNeverReportedAsRefused) {
