@@ -215,7 +215,7 @@ Task<Result<std::string>> NodeClient::ReadFileOrEmpty(std::string namespace_name
 
 Task<Result<Outcome>> NodeClient::Commit(std::vector<Mutation> mutations,
                                          std::optional<OperationId> operation_id) const {
-  const OperationId id = operation_id.value_or(CreateOperationId());
+  const OperationId id = operation_id.value_or(AlignOperationId(CreateOperationId(), mutations));
   co_return co_await RunWithRetries([&] { return TryCommit(mutations, id); });
 }
 

@@ -13,6 +13,7 @@
 #include "catalog/listing.h"
 #include "catalog/token_codec.h"
 #include "deed/limits.h"
+#include "routing/outcome_decoding.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "runtime/offload.h"
@@ -224,6 +225,9 @@ class Restorer {
   Task<Status> ClaimCallId() {
     if (!request_.call_id || record_.is_run_stored()) {
       co_return Status();
+    }
+    if (!request_.call_id->PermitsHome(request_.to_namespace)) {
+      co_return MakeOtherHomeError(*request_.call_id, request_.to_namespace);
     }
     const std::array names{request_.to_namespace, request_.namespace_name};
     const size_t count = names[0] == names[1] || source_access_ == SourceAccess::kRead ? 1 : 2;

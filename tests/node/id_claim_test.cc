@@ -338,6 +338,14 @@ TEST_F(IdClaimTest, ARestoreIsNeverReportedAsRefused) {
   EXPECT_THAT(ExpectOutcome(Abort("copy", part->info.operation_id)), IsCommitted());
 }
 
+TEST_F(IdClaimTest, TheHomeOfAnAlignedRestoreKeyIsTheTarget) {
+  RestoreRequest request = PublishAndDrop();
+  request.call_id = CreateId().AlignWith("t", "");
+  EXPECT_EQ(Restore(request).code(), StatusCode::kInvalidArgument);
+  request.call_id = CreateId().AlignWith("copy", "");
+  EXPECT_TRUE(Restore(request).ok());
+}
+
 TEST_F(IdClaimTest, AReaderOfTheSourceClaimsItsKeyOnlyInTheTarget) {
   const RestoreRequest request = PublishAndDrop();
   ASSERT_TRUE(Restore(request, SourceAccess::kRead).ok());

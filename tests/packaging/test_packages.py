@@ -103,7 +103,7 @@ def test_library_exports_exactly_the_public_functions(package_prefix):
     declared_names = set()
     for header in (package_prefix / "include/deed").iterdir():
         # What remains of the functions are the declarations without a body that are not virtual.
-        code = re.sub(r"//.*|\b(virtual|return) [^;]*;", "", header.read_text())
+        code = re.sub(r"//.*|\[\[\w+\]\]|\b(virtual|return) [^;]*;", "", header.read_text())
         declarations = r"^ *\w[\w:<> ]+ ([A-Z]\w+)\((?:(?!\{\n)[^;])*?\)(?: const)?;"
         declared_names.update(re.findall(declarations, code, re.MULTILINE))
     assert all(name.startswith("deed::") for name in exported_names)
