@@ -36,6 +36,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "shard_cut.pml": [[]],
     "follower.pml": [[]],
     "shard_map.pml": [[]],
+    "id_claims.pml": [["SCENARIO_RETRY"], ["SCENARIO_ABORT"]],
     "published_cut.pml": [[]],
     "abandoned_try.pml": [[]],
     "views.pml": [[]],
