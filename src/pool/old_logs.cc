@@ -12,6 +12,7 @@
 #include "format/keys.h"
 #include "log/checkpoint.h"
 #include "log/log_evidence.h"
+#include "log/log_options.h"
 #include "log/log_tail.h"
 #include "log/members.h"
 #include "runtime/combinators.h"
@@ -106,12 +107,11 @@ class OldLogSealer {
   Task<Status> SealLog(LogId log) {
     LogTail tail(pool_, log);
     const Result<std::shared_ptr<const LogView>> view = co_await tail.Seal(GetDeadline());
-    if (has_all_registers_) {
-      // The repair seals a damaged log. Its writer acknowledges nothing without an open head (S5).
-      co_return IsForkError(view.status()) ? Status() : IgnoreDamage(pool_, view.status());
+    if (IsForkError(view.status())) {
+      co_return Status();  // No later slot takes effect (S29), and the repair seals the log.
     }
     DEED_CO_RETURN_IF_ERROR(IgnoreDamage(pool_, view.status()));
-    if (unregistered_logs_.contains(log)) {
+    if (!has_all_registers_ && unregistered_logs_.contains(log)) {
       const Status status = co_await RecordUnregisteredLog(log, view.ok() ? view->get() : nullptr);
       DEED_CO_RETURN_IF_ERROR(IgnoreDamage(pool_, status));
     }
@@ -128,25 +128,9 @@ class OldLogSealer {
     co_return Status();
   }
 
-  // The writer of a damaged log needs none of its objects to continue. The seal follows them all,
-  // so it hides none from a repair. Returns false if another object has taken its slot.
-  Task<Result<bool>> SealAfterListedSlots(LogId log) {
-    uint64_t end_position = 0;
-    uint64_t checkpoint_number = 0;
-    std::optional<uint64_t> seal_position;
-    const auto add_object = [&](const ListedObject& object) {
-      const std::optional<ObjectId> id = ObjectId::ParseKey(object.key);
-      if (id && id->kind() == ObjectId::Kind::kCheckpoint) {
-        checkpoint_number = std::max(checkpoint_number, id->GetNumber());
-      } else if (id && object.size == kTrailerBytes) {
-        seal_position = std::max(seal_position.value_or(0), id->GetNumber());
-      } else if (id) {
-        end_position = std::max(end_position, id->GetNumber() + 1);
-      }
-    };
-    DEED_CO_RETURN_IF_ERROR(co_await ListAllObjects(
-        pool_, {.prefix = fmt::format("logs/{}/", log.ToString())}, add_object, step_timeout_));
-    uint64_t floor = 0;  // The slots below it may be deleted.
+  // Returns the floor that the intact ones of the head and of that checkpoint show.
+  Task<Result<uint64_t>> FindFloor(LogId log, uint64_t checkpoint_number) {
+    uint64_t floor = 0;
     if (checkpoint_number > 0) {
       const Result<pb::Checkpoint> checkpoint =
           co_await ReadCheckpoint(pool_, log, checkpoint_number, GetDeadline());
@@ -163,16 +147,55 @@ class OldLogSealer {
     } else {
       DEED_CO_RETURN_IF_ERROR(IgnoreDamage(pool_, head.status()));
     }
+    co_return floor;
+  }
+
+  // The writer of a damaged log needs none of its objects to continue. The seal follows them all,
+  // so it hides none from a repair. Returns false if another object has taken its slot.
+  Task<Result<bool>> SealAfterListedSlots(LogId log) {
+    std::set<uint64_t> slots;
+    uint64_t checkpoint_number = 0;
+    std::optional<uint64_t> seal_position;
+    const auto add_object = [&](const ListedObject& object) {
+      const std::optional<ObjectId> id = ObjectId::ParseKey(object.key);
+      if (id && id->kind() == ObjectId::Kind::kCheckpoint) {
+        checkpoint_number = std::max(checkpoint_number, id->GetNumber());
+      } else if (id && object.size == kTrailerBytes) {
+        seal_position = std::max(seal_position.value_or(0), id->GetNumber());
+      } else if (id) {
+        slots.insert(id->GetNumber());
+      }
+    };
+    DEED_CO_RETURN_IF_ERROR(co_await ListAllObjects(
+        pool_, {.prefix = fmt::format("logs/{}/", log.ToString())}, add_object, step_timeout_));
+    DEED_CO_ASSIGN_OR_RETURN(const uint64_t floor, co_await FindFloor(log, checkpoint_number));
     if (seal_position && *seal_position >= floor) {
       co_return true;
     }
-    const uint64_t slot = std::max(end_position, floor);
-    const AttemptOutcome outcome = co_await CreateObject(
-        pool_, ObjectId::ForSegment(log, slot).ToKey(), EncodeSeal(slot, slot), GetDeadline());
-    if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
-      co_return unresolved->cause;
+    const uint64_t slot = std::max(slots.empty() ? 0 : *slots.rbegin() + 1, floor);
+    // A gap may be a segment that was in flight, so the seal must not state that it was durable.
+    uint64_t durable_position = has_all_registers_ ? floor : slot;
+    while (slots.contains(durable_position)) {
+      ++durable_position;
     }
-    co_return std::holds_alternative<Committed>(outcome);
+    co_return co_await CreateSeals(log, slot, durable_position);
+  }
+
+  // Also fills the slots that may repeat `slot` (S7). Returns false if another object has taken it.
+  Task<Result<bool>> CreateSeals(LogId log, uint64_t slot, uint64_t durable_position) {
+    const uint64_t last_slot = slot + (has_all_registers_ ? kMaxRepeatDistance : 0);
+    for (uint64_t sequence = slot; sequence <= last_slot; ++sequence) {
+      const AttemptOutcome outcome =
+          co_await CreateObject(pool_, ObjectId::ForSegment(log, sequence).ToKey(),
+                                EncodeSeal(sequence, durable_position), GetDeadline());
+      if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
+        co_return unresolved->cause;
+      }
+      if (sequence == slot && !std::holds_alternative<Committed>(outcome)) {
+        co_return false;
+      }
+    }
+    co_return true;
   }
 
   void AddCheckpointTerms(const pb::Checkpoint& checkpoint) {
