@@ -29,9 +29,10 @@ readonly CLIENT_PACKAGES=(python=3.11 deltalake=1.5.0 nodejs=22 pyarrow=25.0.0 r
 readonly AWS_CLI_PACKAGES=(awscli=2.36.47)
 readonly LANCE_PACKAGES=(python=3.10 pylance=0.38.3)
 
-# Versions 0.2.0 and 0.3.0, for tests/upgrade.
+# Versions 0.2.0, 0.3.0 and 0.4.0, for tests/upgrade and tests/reproductions.
 readonly PREVIOUS_RELEASE_COMMIT=0e5c958
 readonly FORMAT_3_RELEASE_COMMIT=6958471
+readonly LAST_RELEASE_COMMIT=e178afc
 
 # The largest translation units need about this much under the sanitizers.
 readonly MEMORY_MIB_PER_JOB=2048

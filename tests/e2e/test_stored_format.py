@@ -1,5 +1,6 @@
-"""Pools that released versions wrote must open, whole, in this one."""
+"""The pools, backups and exports that released versions wrote must open, whole, in this one."""
 
+import hashlib
 import json
 import tarfile
 import time
@@ -7,7 +8,9 @@ from pathlib import Path
 
 import pytest
 from harness import create_files, format_path, run_deed, run_node
+from sample_objects import check_objects
 from sample_pool import (
+    BACKUP_URL,
     CLUSTER_ARGUMENTS,
     NODE_ARGUMENTS,
     ZONAL_BUCKETS,
@@ -18,10 +21,11 @@ from sample_pool import (
     open_zonal_bucket,
 )
 
-ARCHIVES = sorted((Path(__file__).parents[1] / "format").glob("pool-v*.tar.gz"))
+ARCHIVES = sorted((Path(__file__).parents[1] / "format").glob("release-*.tar.xz"))
+FORMAT_3_ARCHIVES = ARCHIVES[2:]
 # Every kind of docs/format.md except those of the probe and of a pending zonal cleanup.
 FIRST_KINDS = {1, 2, 3, 4, 5, 6, 7, 8, 10, 11}
-DURABLE_KINDS = {"pool-v1": FIRST_KINDS, "pool-v2": FIRST_KINDS, "pool-v3": FIRST_KINDS | {14, 50}}
+FORMAT_3_KINDS = FIRST_KINDS | {14, 50}
 SAMPLE_PACK_CONTENTS = (b"repacked repacked", b"unloaded")
 
 
@@ -39,13 +43,63 @@ def select_fields(actual, expected):
     return {field: actual.get(field) for field in expected}
 
 
+def extract_archive(archive_path, directory):
+    """Returns the description of its contents."""
+    with tarfile.open(archive_path) as archive:
+        archive.extractall(directory)
+    return json.loads((directory / "expected.json").read_text())
+
+
+def upload_pool(cluster, directory):
+    copy_objects(cluster, directory / "objects", "s3://deed/sample/")
+    for bucket in ZONAL_BUCKETS:
+        open_zonal_bucket(cluster, bucket).upload_objects(directory / bucket)
+    return get_sample_environment(cluster)
+
+
+def run_sample_node(directory, environment):
+    arguments = ("--no-gc", "--gc-interval", "0.1", "--s3-upload-expiry", "0", *NODE_ARGUMENTS)
+    return run_node(directory / "node.log", *arguments, env=environment)
+
+
+def get_contents(parts):
+    """Returns what a copy of a part keeps."""
+    return {key: (part["hashes"], part.get("attributes")) for key, part in parts.items()}
+
+
+def list_names(environment, *arguments):
+    result = run_deed("ls", *arguments, "--json", env=environment)
+    return [part["name"] for part in json.loads(result.stdout)["parts"]]
+
+
+def check_reads_before_upgrade(expected, environment):
+    assert list_names(environment, "db/größe") == ["first", "tail"]
+    if "view" in expected:  # Only a leader ends a lease, so the age of the archive has no effect.
+        assert list_names(environment, "viewed", "--revision", expected["view"]["revision"]) == [
+            "retained"
+        ]
+        part = expected["viewed_parts"]["viewed retained"]
+        command = ("cat", "viewed", "retained", "data.bin", "--version", part["version"])
+        content = run_deed(*command, env=environment).stdout
+        assert hashlib.sha256(content).hexdigest() == part["hashes"]["data.bin"]
+
+
+def check_receipts(node, expected):
+    for receipt in (expected[key] for key in expected if key.endswith(("receipt", "refusal"))):
+        path = format_path(receipt["namespace"], "operations", receipt["operation_id"])
+        receipt.pop("message", None)
+        assert select_fields(node.request("GET", path).json, receipt) == receipt
+    headers = {"Idempotency-Key": expected["receipt"]["operation_id"]}
+    retry = node.publish("db/größe", "first", {"a": b"first"}, headers)
+    assert retry.get_version() == expected["receipt"]["parts"][0]["version"]
+
+
 def check_drop_is_undone(node, expected):
     restore = {"to_namespace": "dropped", "before": expected["drop_receipt"]["operation_id"]}
     node.request("POST", format_path("dropped", "restores"), restore).expect(200)
-    parts = describe_parts(node, ["dropped"])
-    assert parts.keys() == expected["dropped_parts"].keys()
-    for key, part in expected["dropped_parts"].items():
-        assert parts[key]["hashes"] == part["hashes"]
+    assert get_contents(describe_parts(node, ["dropped"])) == get_contents(
+        expected["dropped_parts"]
+    )
 
 
 def check_and_erase_retained_parts(node, expected, environment):
@@ -59,25 +113,20 @@ def check_and_erase_retained_parts(node, expected, environment):
 
 @pytest.mark.parametrize("archive_path", ARCHIVES, ids=lambda path: path.name)
 def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, tmp_path):
-    with tarfile.open(archive_path) as archive:
-        archive.extractall(tmp_path)
-    expected = json.loads((tmp_path / "expected.json").read_text())
-    assert read_kinds(tmp_path / "objects") == DURABLE_KINDS[archive_path.name.partition(".")[0]]
+    expected = extract_archive(archive_path, tmp_path)
+    kinds = FORMAT_3_KINDS if archive_path in FORMAT_3_ARCHIVES else FIRST_KINDS
+    assert read_kinds(tmp_path / "objects") == kinds
     cluster = start_cluster(1, *CLUSTER_ARGUMENTS)
-    copy_objects(cluster, tmp_path / "objects", "s3://deed/sample")
-    for bucket in ZONAL_BUCKETS:
-        open_zonal_bucket(cluster, bucket).upload_objects(tmp_path / bucket)
-    environment = get_sample_environment(cluster)
+    environment = upload_pool(cluster, tmp_path)
+    check_reads_before_upgrade(expected, environment)
 
-    arguments = ("--listen", "127.0.0.1:0", "--no-gc", "--gc-interval", "0.1", *NODE_ARGUMENTS)
-    with run_node(tmp_path / "node.log", *arguments, env=environment) as node:
+    with run_sample_node(tmp_path, environment) as node:
         parts = describe_parts(node, list_namespaces(node))
         assert parts.keys() == expected["parts"].keys()
         for key, part in expected["parts"].items():
             assert select_fields(parts[key], part) == part
-        for receipt in (expected[key] for key in expected if key.endswith("receipt")):
-            path = format_path(receipt["namespace"], "operations", receipt["operation_id"])
-            assert select_fields(node.request("GET", path).expect(200).json, receipt) == receipt
+        check_receipts(node, expected)
+        check_objects(node, expected["objects"])
         run_deed("fsck", "--verify-data", env=environment)
         if "view" in expected:
             check_and_erase_retained_parts(node, expected, environment)
@@ -90,10 +139,42 @@ def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, 
         run_deed("fsck", "--verify-data", env=environment)
         assert node.read_part("db.events", "new") == files
 
-    copy_objects(cluster, "s3://deed/sample", tmp_path / "collected")
+    copy_objects(cluster, "s3://deed/sample/", tmp_path / "collected")
     assert not (tmp_path / "collected/blobs").exists()
     packs = read_packs(tmp_path / "collected")
     sample_keys = read_packs(tmp_path / "objects").keys()
     assert len(packs.keys() & sample_keys) == expected.get("receipt_pack_count", 0)
     # In a slow run, the node unloads a namespace and archives its receipts in a new pack.
     assert not any(content in pack for pack in packs.values() for content in SAMPLE_PACK_CONTENTS)
+
+
+@pytest.mark.parametrize("archive_path", FORMAT_3_ARCHIVES, ids=lambda path: path.name)
+def test_sample_backup_and_export_are_recovered(archive_path, start_cluster, tmp_path):
+    expected = get_contents(extract_archive(archive_path, tmp_path)["copied_parts"])
+    cluster = start_cluster(1, "--in-memory")
+    cluster.run_deed("import", "db.events", tmp_path / "export")
+    assert get_contents(describe_parts(cluster.nodes[0], ["db.events"])) == expected
+
+    copy_objects(cluster, tmp_path / "backup", BACKUP_URL)
+    environment = get_sample_environment(cluster) | {"DEED_POOL": BACKUP_URL}
+    run_deed("fsck", "--verify-data", env=environment)
+    run_deed("drop", ".deed-backup", "--permanent", env=environment)
+    with run_sample_node(tmp_path, environment) as node:
+        assert get_contents(describe_parts(node, list_namespaces(node))) == expected
+
+
+@pytest.mark.parametrize("archive_path", FORMAT_3_ARCHIVES, ids=lambda path: path.name)
+def test_sample_backup_is_updated(archive_path, start_cluster, tmp_path):
+    expected = get_contents(extract_archive(archive_path, tmp_path)["parts"])
+    cluster = start_cluster(1, *CLUSTER_ARGUMENTS)
+    environment = upload_pool(cluster, tmp_path)
+    copy_objects(cluster, tmp_path / "backup", BACKUP_URL)
+    with run_sample_node(tmp_path, environment):  # The store has another endpoint now.
+        run_deed("backup", "--to", BACKUP_URL, "--prefix", "db", "--adopt", env=environment)
+
+    environment["DEED_POOL"] = BACKUP_URL
+    run_deed("fsck", "--verify-data", env=environment)
+    run_deed("drop", ".deed-backup", "--permanent", env=environment)
+    with run_sample_node(tmp_path, environment) as node:
+        parts = get_contents(describe_parts(node, ["db.events", "db/größe"]))
+    assert parts == {key: part for key, part in expected.items() if key.startswith("db")}

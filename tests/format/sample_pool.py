@@ -1,8 +1,7 @@
-"""Writes and describes the sample pool of a format version.
+"""Writes the sample pool, backup and export of a release into release-VERSION.tar.xz.
 
-Run it once for each new format version, and never replace the archive of a released one:
-PYTHONPATH=tests/e2e:scripts /usr/bin/python3 tests/format/sample_pool.py \\
-    tests/format/pool-vN.tar.gz
+Run it once for each release, with the programs of that release, and never replace its archive:
+DEED_BIN_DIR=DIRECTORY PYTHONPATH=tests/e2e:scripts /usr/bin/python3 tests/format/sample_pool.py
 """
 
 import contextlib
@@ -11,7 +10,6 @@ import itertools
 import json
 import os
 import subprocess
-import sys
 import tarfile
 import tempfile
 import time
@@ -29,18 +27,31 @@ from harness import (
     run_deed,
     run_node,
     wait_until,
+    write_directory,
 )
+from sample_objects import GATEWAY_ARGUMENTS, GATEWAY_CREDENTIALS, write_objects
 from signed_request import list_objects
 
-# One server id and one advertised address, so that a later node takes over without dialing.
-NODE_ARGUMENTS = ("--server-id", "sample", "--peer-advertise", "127.0.0.1:1")
+# A test dials the stored peer addresses, so they have a host on which no other test listens.
+LISTEN_ARGUMENTS = ("--listen", "127.0.0.1:0", "--peer-listen", "127.83.0.1:0")
+NODE_ARGUMENTS = ("--server-id", "sample", *LISTEN_ARGUMENTS, *GATEWAY_ARGUMENTS)
+BACKUP_URL = "s3://deed/sample-backup"
 CLUSTER_ARGUMENTS = ("--in-memory", "--zonal-logs")
 ZONAL_BUCKETS = [f"deed--az{number}--x-s3" for number in (1, 2, 3)]
 UNDO_PERIOD_S = 365 * 86_400  # The maximum, so that the test of the archive can undo its drop.
 
 
+def get_release():
+    return run_deed("--version").stdout.decode().strip()
+
+
+def has_format_3():
+    """Format 3 added shards, views, unloading, zonal logs, backups and exports."""
+    return get_release() not in ("0.1.0", "0.2.0")
+
+
 def get_sample_environment(cluster):
-    return cluster.env | {"DEED_POOL": "s3://deed/sample"}
+    return cluster.env | GATEWAY_CREDENTIALS | {"DEED_POOL": "s3://deed/sample"}
 
 
 def copy_objects(cluster, source, destination):
@@ -85,9 +96,9 @@ def create_content(label, size):
 
 @contextlib.contextmanager
 def run_until_crash(environment, collector_argument="--no-gc"):
-    command = [DEED, "node", "--listen", "127.0.0.1:0", collector_argument, *NODE_ARGUMENTS]
+    command = [DEED, "node", collector_argument, *NODE_ARGUMENTS]
     command += ["--gc-interval", "0.1", "--chunk-size", "128KiB", "--pack-threshold", "64KiB"]
-    command += ["--gc-undo-period", str(UNDO_PERIOD_S)]
+    command += ["--gc-undo-period", str(UNDO_PERIOD_S)] if has_format_3() else []
     with subprocess.Popen(
         command, env=create_environment(environment), stdout=subprocess.PIPE
     ) as process:
@@ -128,8 +139,7 @@ def create_derived_id():
 
 def write_split_namespace(environment, log_directory):
     """Splits a namespace by load. Returns a receipt that its leader archives when it exits."""
-    arguments = ("--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0", "--no-gc")
-    arguments += ("--max-shards", 2, "--server-id")
+    arguments = (*LISTEN_ARGUMENTS, "--no-gc", "--max-shards", 2, "--server-id")
     removal = {"type": "remove", "namespace": "split", "name": "absent"}
     with (
         run_node(log_directory / "other.log", *arguments, "other", env=environment),
@@ -208,6 +218,7 @@ def write_retained_parts(node):
     for namespace in ("viewed", "dropped"):
         files = {"data.bin": create_content(namespace, 200_000)}
         node.publish(namespace, "retained", files).expect(200)
+    viewed_parts = describe_parts(node, ["viewed"])
     dropped_parts = describe_parts(node, ["dropped"])
     undo_deadline_s = int(time.time()) + UNDO_PERIOD_S
     drop = node.commit({"type": "drop", "namespace": "dropped"}).expect(200).json
@@ -217,64 +228,104 @@ def write_retained_parts(node):
     node.commit({"type": "remove", "namespace": "viewed", "name": "retained"}).expect(200)
     return {
         "view": view,
+        "viewed_parts": viewed_parts,
         "drop_receipt": drop,
         "dropped_parts": dropped_parts,
         "undo_deadline_s": undo_deadline_s,
     }
 
 
-def write_sample(environment, log_directory):
-    """Returns the description of the pool that it wrote."""
-    with run_until_crash(environment, "--gc-retention=0") as node:
-        write_pack(node)
-        unloaded_parts = write_unloaded_namespace(node)
+def write_copies(node, environment, directory):
+    """Leaves a backup, an export, and the records of an import and of a restore."""
+    copied_parts = describe_parts(node, ["db.events"])
+    # The prefix keeps the idle namespace unloaded.
+    run_deed("backup", "--to", BACKUP_URL, "--prefix", "db.events", env=environment)
+    run_deed("export", "db.events", directory / "export", env=environment)
+    write_directory(directory / "source" / "part", {"a": b"imported"})
+    run_deed("import", "imported", directory / "source", env=environment)
+    node.publish("restored", "part", {"a": b"restored"}).expect(200)
+    drop = node.commit({"type": "drop", "namespace": "restored"}).expect(200).json
+    restore = {"to_namespace": "restored", "before": drop["operation_id"]}
+    node.request("POST", format_path("restored", "restores"), restore).expect(200)
+    return copied_parts
+
+
+def write_archived_receipts(environment, log_directory):
     earlier_packs = list_packs(environment)
     archived_receipt = write_split_namespace(environment, log_directory)
     receipt_pack_count = len(list_packs(environment) - earlier_packs)
     assert receipt_pack_count > 0
     with run_until_crash(environment, "--gc-retention=0"):  # Deletes the segments of that load.
         run_deed("gc", "run", "--retention", "0", "--server-id", "gc", env=environment)
+    return {"archived_receipt": archived_receipt, "receipt_pack_count": receipt_pack_count}
+
+
+def write_unsealed_log(node, environment):
+    """Makes `node` lead all loaded namespaces, and leaves records after its last checkpoint."""
+    receipt = node.publish("db/größe", "first", {"a": b"first"}).expect(200).json
+    namespaces = [name for name in list_namespaces(node) if name != "idle"]
+    removal = {"type": "remove", "name": "absent"}
+    for namespace in namespaces:
+        refusal = node.commit(removal | {"namespace": namespace}).expect(412).json
+    describe_parts(node, namespaces)
+    led_namespaces = {*namespaces, *(["split#1", "split#2"] if "split" in namespaces else [])}
+    wait_until(lambda: set(node.get_status()["led_namespaces"]) == led_namespaces)
+    run_deed("gc", "run", "--timeout", "5", "--server-id", "gc", env=environment)
+    rename = {"type": "rename", "namespace": "db.events", "name": "inline", "to_name": "tail"}
+    node.commit(rename | {"to_namespace": "db/größe"}).expect(200)
+    return {"parts": describe_parts(node, namespaces), "receipt": receipt, "refusal": refusal}
+
+
+def write_sample(environment, directory):
+    """Returns the description of what it wrote."""
+    description, unloaded_parts = {}, {}
+    with run_until_crash(environment, "--gc-retention=0") as node:
+        write_pack(node)
+        if has_format_3():
+            unloaded_parts = write_unloaded_namespace(node)
+    if has_format_3():
+        description |= write_archived_receipts(environment, directory.parent)
     with run_until_crash(environment) as node:
         write_parts(node)
         write_wide_parts(node)
-        write_repeated_segments(node)
+        description["objects"] = write_objects(node)
+        if has_format_3():
+            write_repeated_segments(node)
+            description["copied_parts"] = write_copies(node, environment, directory)
         for _ in range(1100):  # Enough receipts for a compressed run.
             node.commit({"type": "remove", "namespace": "db/größe", "name": "x"}).expect(412)
-    run_deed("zonal", "enable", *ZONAL_BUCKETS, env=environment)
+    if has_format_3():
+        run_deed("zonal", "enable", *ZONAL_BUCKETS, env=environment)
     with run_until_crash(environment) as node:
-        receipt = node.publish("db/größe", "first", {"a": b"first"}).expect(200).json
-        namespaces = ["backup", "db.events", "db/größe", "split"]
-        describe_parts(node, namespaces)
-        led_namespaces = {*namespaces, "split#1", "split#2"}
-        wait_until(lambda: set(node.get_status()["led_namespaces"]) == led_namespaces)
-        run_deed("gc", "run", "--timeout", "5", "--server-id", "gc", env=environment)
-        rename = {"type": "rename", "namespace": "db.events", "name": "inline", "to_name": "tail"}
-        node.commit(rename | {"to_namespace": "db/größe"}).expect(200)
-        assert get_counter(node, "zonal.quorum_segments") > 0
-        return write_retained_parts(node) | {
-            "parts": describe_parts(node, namespaces) | unloaded_parts,
-            "receipt": receipt,
-            "archived_receipt": archived_receipt,
-            "receipt_pack_count": receipt_pack_count,
-        }
+        description |= write_unsealed_log(node, environment)
+        if has_format_3():
+            assert get_counter(node, "zonal.quorum_segments") > 0
+            description |= write_retained_parts(node)
+    description["parts"] |= unloaded_parts
+    return description
 
 
-def write_archive(archive_path):
+def write_archive():
     with tempfile.TemporaryDirectory() as temporary_name:
-        directory = Path(temporary_name)
-        cluster = Cluster(directory / "cluster", 1, *CLUSTER_ARGUMENTS)
+        directory = Path(temporary_name) / "archive"
+        directory.mkdir()
+        arguments = CLUSTER_ARGUMENTS if has_format_3() else ["--in-memory"]
+        cluster = Cluster(directory.parent / "cluster", 1, *arguments)
         try:
             description = write_sample(get_sample_environment(cluster), directory)
-            copy_objects(cluster, "s3://deed/sample", directory / "objects")
-            for bucket in ZONAL_BUCKETS:
-                open_zonal_bucket(cluster, bucket).download_objects(directory / bucket)
+            copy_objects(cluster, "s3://deed/sample/", directory / "objects")
+            if has_format_3():
+                copy_objects(cluster, BACKUP_URL, directory / "backup")
+                for bucket in ZONAL_BUCKETS:
+                    open_zonal_bucket(cluster, bucket).download_objects(directory / bucket)
         finally:
             cluster.stop()
         (directory / "expected.json").write_text(json.dumps(description, indent=1))
-        with tarfile.open(archive_path, "w:gz") as archive:
-            for name in ("expected.json", "objects", *ZONAL_BUCKETS):
-                archive.add(directory / name, name)
+        archive_path = Path(__file__).with_name(f"release-{get_release()}.tar.xz")
+        with tarfile.open(archive_path, "w:xz") as archive:
+            for path in sorted(directory.iterdir()):
+                archive.add(path, path.name)
 
 
 if __name__ == "__main__":
-    write_archive(sys.argv[1])
+    write_archive()

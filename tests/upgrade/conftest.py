@@ -1,4 +1,4 @@
-"""Releases 0.2.0 and 0.3.0, which "./run test-upgrade" extracts and builds."""
+"""Releases 0.2.0 and 0.4.0, which "./run test-upgrade" extracts and builds."""
 
 import contextlib
 import json
@@ -15,21 +15,23 @@ def find_deed(directory_name, variable_name):
     return Path(os.environ.get(variable_name, default_directory)) / "deed"
 
 
-@pytest.fixture(scope="session", params=["previous-release", "format-3-release"])
+@pytest.fixture(scope="session", params=["previous-release", "last-release"])
 def previous_source_directory(request):
     return REPOSITORY_ROOT / "build" / request.param
 
 
 @pytest.fixture(scope="session")
-def previous_deed():
-    """The program of 0.2.0, which writes format 2."""
+def last_deed():
+    """The program of 0.4.0, which writes format 3."""
+    return find_deed("last-release", "DEED_LAST_BIN_DIR")
+
+
+@pytest.fixture(scope="session", params=["0.2.0", "0.4.0"])
+def previous_deed(request, last_deed):
+    """The upgrade from format 2, which 0.2.0 writes, has further steps."""
+    if request.param == "0.4.0":
+        return last_deed
     return find_deed("previous-release", "DEED_PREVIOUS_BIN_DIR")
-
-
-@pytest.fixture(scope="session")
-def format_3_deed():
-    """The program of 0.3.0."""
-    return find_deed("format-3-release", "DEED_FORMAT_3_BIN_DIR")
 
 
 @pytest.fixture

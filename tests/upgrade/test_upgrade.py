@@ -1,4 +1,4 @@
-"""The upgrade of docs/operations.md, with real processes of release 0.2.0."""
+"""The upgrade of docs/operations.md, with real processes of releases 0.2.0 and 0.4.0."""
 
 import contextlib
 import json
@@ -130,7 +130,9 @@ def test_resumed_process_commits_and_deletes_nothing(
     assert_pool_has(node, environment, parts)
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="0.2 tries to open a log without end")
+@pytest.mark.xfail(
+    strict=True, raises=RuntimeError, reason="0.4 and earlier try to open a log without end"
+)
 def test_resumed_process_exits(start_node, previous_deed, tmp_path):
     old_node = start_node(previous_deed, "old")
     old_node.send_signal(signal.SIGSTOP)
@@ -186,7 +188,7 @@ def test_commands_without_a_log_change_nothing(start_node, previous_deed, enviro
     for command in [("gc", "pause"), ("fsck", "--rebuild-index"), ("repair",)]:
         result = run_deed(*command, env=environment, exit_code=None)
         assert result.returncode != 0
-        assert b"format version below 3" in result.stderr
+        assert b"format version below 4" in result.stderr
     assert read_objects() == objects
 
 
@@ -243,8 +245,9 @@ def test_damaged_pool_is_upgraded_and_repaired(
     parts = publish_parts([old_node], "old")
     wait_until(lambda: "gc/state" in list_objects(environment))
     old_node.send_signal(signal.SIGSTOP)
-    [key] = (key for key in list_objects(environment) if re.fullmatch(key_pattern, key))
-    damage(environment, key)
+    keys = [key for key in list_objects(environment) if re.fullmatch(key_pattern, key)]
+    # The largest member shard is the one with the log.
+    damage(environment, max(keys, key=lambda key: len(request_object(environment, "GET", key))))
 
     assert b"deed node" in run_deed("repair", env=environment, exit_code=None).stderr
     with contextlib.suppress(ChildProcessError):  # It may need the object to open its log.
@@ -261,12 +264,12 @@ def test_damaged_pool_is_upgraded_and_repaired(
     assert_pool_has(start_node(DEED, "a", *FAST_COLLECTOR), environment, parts)
 
 
-def test_retries_of_multipart_calls_get_their_first_answers(start_node, previous_deed, environment):
+def test_retries_of_multipart_calls_get_their_first_answers(start_node, last_deed, environment):
     credentials = {"AWS_ACCESS_KEY_ID": "gateway", "AWS_SECRET_ACCESS_KEY": "gateway-secret"}
     environment["DEED_S3_ACCESS_KEY_ID"], environment["DEED_S3_SECRET_ACCESS_KEY"] = (
         credentials.values()
     )
-    node = start_node(previous_deed, "a", "--s3-listen", "127.0.0.1:0")
+    node = start_node(last_deed, "a", "--s3-listen", "127.0.0.1:0")
     answers = {}
 
     def send_call(invocation_id, method, target, body, try_number):
