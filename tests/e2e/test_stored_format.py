@@ -59,6 +59,7 @@ def upload_pool(cluster, directory):
 
 def run_sample_node(directory, environment):
     arguments = ("--no-gc", "--gc-interval", "0.1", "--s3-upload-expiry", "0", *NODE_ARGUMENTS)
+    arguments += ("--s3-allow-short-retention",)  # Receipts lasted 15 minutes before 0.3.
     return run_node(directory / "node.log", *arguments, env=environment)
 
 
