@@ -41,6 +41,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "abandoned_try.pml": [[]],
     "views.pml": [[]],
     "upgrade.pml": [[]],
+    "discard.pml": [[]],
     "copy_sources.pml": [[]],
     "backup.pml": [[]],
     "import.pml": [[]],

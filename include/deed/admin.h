@@ -112,9 +112,13 @@ struct RepairOptions {
   // unreadable, and restoring the damaged objects restores them.
   bool discards_lost = false;
   std::function<void(const FsckProgress&)> on_progress = {};  // As in FsckOptions.
-  // Precedes each try to discard a loss. Record it here, since a repair that fails or is killed
-  // returns no report, and the next one cannot find a discarded loss. Runs on an internal thread.
+  // Precedes each try to discard a loss, and the removal of one of `earlier_losses` from the pool.
+  // Runs on an internal thread.
   std::function<void(const RepairLoss&)> on_discard = {};
+  // Lets `discards_lost` leave a transaction applied in only some of its shards or namespaces. The
+  // parts that it has removed are then copied into the namespace `.deed-lost`. Otherwise such a
+  // repair fails with kPreconditionFailed, and discards no change.
+  bool divides_transactions = false;
 };
 
 struct RepairAction {
@@ -129,6 +133,9 @@ struct RepairReport {
   std::vector<FsckProblem> remaining_problems;
   uint64_t unlisted_problem_count = 0;  // Beyond the first million. The next repair lists more.
   bool is_collector_stopped = false;
+  // What an interrupted try had begun to discard. Every repair lists these, until one with
+  // `discards_lost` has finished.
+  std::vector<RepairLoss> earlier_losses;
 };
 
 // Rebuilds the damaged objects of an existing pool from its other objects and from the memory of

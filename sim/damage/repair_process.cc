@@ -20,7 +20,7 @@ Task<Result<RepairReport>> RepairPool(SimNode& node, RepairOptions options, Dura
   std::vector<FsckProblem> lost_data;
   DEED_CO_ASSIGN_OR_RETURN(RepairReport report,
                            co_await RepairStoredObjects(node.pool(), options, timeout, &lost_data));
-  if (!options.discards_lost || options.is_dry_run || lost_data.empty()) {
+  if (!NeedsDiscardOfData(options, lost_data)) {
     co_return report;
   }
   DEED_CO_RETURN_IF_ERROR(co_await node.Start());

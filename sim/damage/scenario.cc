@@ -8,10 +8,12 @@
 #include <tuple>
 
 #include "format/keys.h"
+#include "format/shard_name.h"
 #include "fsck/fsck.h"
 #include "gc/control.h"
 #include "pool/binding.h"
 #include "pool/pool_setup.h"
+#include "repair/removed_parts.h"
 #include "sim/damage/injector.h"
 #include "sim/damage/repair_process.h"
 #include "sim/damage/workload.h"
@@ -33,13 +35,15 @@ constexpr Duration kInterruptionDelay = 150s;
 constexpr int kMaxDisturbedRepairCount = 3;
 constexpr std::string_view kTransactionLossPrefix = "a part of a transaction ";
 
-// A probe (S28), or the checkpoint of a long check with its sorted runs (S70).
+// A probe (S28), a list of losses (S107), or the checkpoint of a long check with its sorted runs
+// (S70).
 bool IsTemporaryObject(const AppliedChange& change) {
   if (change.key.starts_with("probe/")) {
     return true;
   }
   const ObjectKind kind = DecodeTrailer(change.body)->kind;
-  return kind == ObjectKind::kFsckCheckpoint || kind == ObjectKind::kRun;
+  return kind == ObjectKind::kFsckCheckpoint || kind == ObjectKind::kRun ||
+         kind == ObjectKind::kLossList;
 }
 
 bool KeepsCurrentTerm(const pb::Binding& previous, const pb::Binding& next) {
@@ -77,6 +81,7 @@ class DamageScenario {
     BuildPool();
     damage_ = injector_.InjectDamage();
     bindings_.erase(damage_.key);
+    first_binders_.clear();
     reporter_.Trace("DAMAGE: {}", damage_.Describe());
     const std::optional<ObjectId> id = ObjectId::ParseKey(damage_.key);
     is_held_by_leader_ =
@@ -116,6 +121,9 @@ class DamageScenario {
                     change.key);
     reporter_.AddToDigest(change.body);
     injector_.Observe(change);
+    if (change.is_delete || change.key.starts_with("losses/")) {
+      (change.is_delete ? deleted_bytes_ : listed_loss_bytes_) += std::string(change.body);
+    }
     const bool is_operator = change.client.starts_with("operator");
     const bool is_dry_run = change.client == "dry-run";
     if ((is_operator || is_dry_run) && !change.is_delete && IsTemporaryObject(change)) {
@@ -145,6 +153,7 @@ class DamageScenario {
       reporter_.Check(!is_operator || KeepsCurrentTerm(previous, binding),
                       "S73: a repair replaced term {} in {}", GetCurrentTerm(previous).term(),
                       change.key);
+      first_binders_.try_emplace(change.key, change.client);
       if (!is_operator && damage_.kind == DamageKind::kRollback && change.key == damage_.key) {
         bindings_[change.key] = SelectIntactBinding(binding);
       }
@@ -337,10 +346,14 @@ class DamageScenario {
     }
     std::vector<RepairLoss> announced;
     const int old_restore_count = blob_restore_count_;
-    const RepairOptions discard{
-        .verify_data = true, .discards_lost = true, .on_discard = [&](const RepairLoss& loss) {
-          announced.push_back(loss);
-        }};
+    const auto record_discard = [&](const RepairLoss& loss) {
+      Check(listed_loss_bytes_.contains(loss.message), "S107: no stored list has " + loss.message);
+      announced.push_back(loss);
+    };
+    const RepairOptions discard{.verify_data = true,
+                                .discards_lost = true,
+                                .on_discard = record_discard,
+                                .divides_transactions = true};
     if (is_disturbed) {
       workload_.ForgetParts(CheckLosses(report.losses, unreadable_parts), damage_);
       cluster_.scheduler().RunFor(2s);  // Every node reads the list of damaged blobs.
@@ -352,14 +365,61 @@ class DamageScenario {
     }
     // A later upload of the same bytes leaves nothing to discard.
     const bool is_restored = is_disturbed && blob_restore_count_ > old_restore_count;
-    Check(report.losses.empty() || is_restored ||
+    const bool is_taken_over = announced.empty() && AreNamespacesTakenOver(report.losses);
+    if (is_taken_over) {
+      workload_.RecallForgottenParts();
+      Check(workload_.ReadAllParts().empty(), "S30: a takeover has lost a part");
+    }
+    Check(report.losses.empty() || is_restored || is_taken_over ||
               !(is_disturbed ? announced : discarded.losses).empty(),
           "S31: a loss was discarded without the option");
+    if (!announced.empty()) {
+      CheckRemovedPartsAreCopied(plan);
+    }
     CheckLosses(announced, unreadable_parts);
     const std::vector<PartName> lost_names = CheckLosses(discarded.losses, unreadable_parts);
     if (!is_disturbed) {  // Otherwise the writes since the first report must survive.
       workload_.ForgetParts(lost_names, damage_);
     }
+  }
+
+  // Covers the renamed parts of one small file that no deleted or damaged object has held.
+  void CheckRemovedPartsAreCopied(const RepairReport& plan) {
+    const std::string lost_bytes = deleted_bytes_ + std::string(damage_.original_body);
+    for (const auto& [name, files] : workload_.renamed_parts()) {
+      const std::string prefix = fmt::format("{}/{}/", name.first, name.second);
+      const auto is_copy = [&](const RepairAction& action) {
+        return action.description.contains(prefix);
+      };
+      if (files.size() > 1 || std::ranges::none_of(plan.actions, is_copy) ||
+          lost_bytes.contains(files.at("small"))) {
+        continue;
+      }
+      SimNode& reader = cluster_.StartNode("reader", NodeMode::kReadOnly);
+      const Result<PartPage> page =
+          reader.Run(reader.core().ListParts(kLostNamespace, {.prefix = prefix}, GetDeadline()));
+      if (Check(page.ok() && page->parts.size() == 1,
+                "S108: the repair has no copy of " + prefix)) {
+        const Result<FileMap> copy =
+            reader.Run(reader.Fetch({kLostNamespace, page->parts[0].name}));
+        Check(copy.ok() && *copy == files, "S108: the repair has a wrong copy of " + prefix);
+      }
+      cluster_.CrashNode(reader);
+    }
+  }
+
+  // A server that read a log before the damage can still take its namespaces over whole. Returns
+  // true if `losses` has only records, and no repair has bound their shards before a server.
+  bool AreNamespacesTakenOver(const std::vector<RepairLoss>& losses) const {
+    return !losses.empty() && std::ranges::all_of(losses, [this](const RepairLoss& loss) {
+      std::set<bool> is_bound_by_server;
+      for (const auto& [key, client] : first_binders_) {
+        if (GetNamespaceOfShard(ParseBindingKey(key).value_or("")) == loss.namespace_name) {
+          is_bound_by_server.insert(client.starts_with("server"));
+        }
+      }
+      return loss.part_name.empty() && is_bound_by_server == std::set{true};
+    });
   }
 
   // Requires that another of `losses` is the cause, and that each name had such a transaction.
@@ -445,10 +505,14 @@ class DamageScenario {
   bool is_held_by_leader_ = false;
   bool has_interrupted_repair_ = false;
   int blob_restore_count_ = 0;
+  std::string deleted_bytes_;      // Of all deleted objects.
+  std::string listed_loss_bytes_;  // Of all lists of losses.
   std::map<std::string, uint64_t> command_counters_;
   std::set<std::string> temporary_keys_;         // Those that a command has written for itself.
   std::set<std::string> dry_run_keys_;           // Written by a dry run, and not deleted.
   std::map<std::string, pb::Binding> bindings_;  // The intact ones, by key.
+  // The first client that has written each binding since the damage, by key.
+  std::map<std::string, std::string> first_binders_;
   std::set<std::string> incomplete_namespaces_;  // Those that have lost records.
   // Deleted after the last PUT was sent. A delayed PUT may recreate them, which the sweep undoes.
   std::set<std::string> deleted_dry_run_keys_;

@@ -117,6 +117,7 @@ void DamageWorkload::RunOperation(SimNode& node) {
                    {{target, files}});
       break;
     case 2:
+      renamed_parts_[source] = files;
       renamed_names_.insert({{source, target.first}, {target, source.first}});
       ApplyOutcome(commit(Rename{source.first, source.second, target.second, target.first}),
                    {{source, std::nullopt}, {target, files}});
@@ -299,8 +300,18 @@ void DamageWorkload::ForgetParts(const std::vector<PartName>& names, const Damag
                                  : other == name;
     });
   };
+  std::ranges::copy_if(parts_, std::inserter(forgotten_parts_, forgotten_parts_.end()),
+                       [&](const auto& entry) { return matches(entry.first); });
+  std::ranges::copy_if(removed_names_,
+                       std::inserter(forgotten_removed_names_, forgotten_removed_names_.end()),
+                       matches);
   std::erase_if(parts_, [&](const auto& entry) { return matches(entry.first); });
   std::erase_if(removed_names_, matches);
+}
+
+void DamageWorkload::RecallForgottenParts() {
+  parts_.merge(forgotten_parts_);
+  removed_names_.merge(forgotten_removed_names_);
 }
 
 SimNode* DamageWorkload::DrawNode() { return random_.DrawElement(nodes_); }

@@ -10,22 +10,27 @@
 namespace deed {
 namespace {
 
+Json EncodeLosses(const std::vector<RepairLoss>& losses) {
+  Json array = Json::array();
+  for (const RepairLoss& loss : losses) {
+    array.push_back({{"namespace", loss.namespace_name},
+                     {"part", loss.part_name},
+                     {"version", loss.part_version},
+                     {"object_key", loss.object_key},
+                     {"message", loss.message}});
+  }
+  return array;
+}
+
 Json EncodeReport(const RepairReport& report, const RepairOptions& options) {
   Json actions = Json::array();
   for (const RepairAction& action : report.actions) {
     actions.push_back({{"object_key", action.object_key}, {"description", action.description}});
   }
-  Json losses = Json::array();
-  for (const RepairLoss& loss : report.losses) {
-    losses.push_back({{"namespace", loss.namespace_name},
-                      {"part", loss.part_name},
-                      {"version", loss.part_version},
-                      {"object_key", loss.object_key},
-                      {"message", loss.message}});
-  }
   return {{"dry_run", options.is_dry_run},
           {"actions", std::move(actions)},
-          {"losses", std::move(losses)},
+          {"losses", EncodeLosses(report.losses)},
+          {"earlier_losses", EncodeLosses(report.earlier_losses)},
           {"losses_discarded", options.discards_lost && !options.is_dry_run},
           {"remaining_problems", EncodeProblems(report.remaining_problems)},
           {"unlisted_problem_count", report.unlisted_problem_count},
@@ -47,6 +52,9 @@ std::string FormatReport(const RepairReport& report, const RepairOptions& option
   }
   for (const RepairLoss& loss : report.losses) {
     text += FormatLoss("lost", loss);
+  }
+  for (const RepairLoss& loss : report.earlier_losses) {
+    text += FormatLoss("lost, and perhaps discarded by an interrupted try", loss);
   }
   Json summary = {{"actions", report.actions.size()}, {"losses", report.losses.size()}};
   if (!report.losses.empty() && !options.is_dry_run) {
@@ -96,6 +104,10 @@ void AddRepairCommand(Program& program) {
                    "Also read every file, to find the parts whose bytes are corrupt");
   command.add_flag("--discard-lost", repair->discards_lost,
                    "Remove the lost parts, and rebuild namespaces without their lost changes");
+  command
+      .add_flag("--divide-transactions", repair->divides_transactions,
+                "Also if a transaction then stays applied in only some shards or namespaces")
+      ->needs("--discard-lost");
 }
 
 }  // namespace deed

@@ -42,6 +42,7 @@ enum class ObjectKind : uint16_t {
   kZonalSet = 50,
   kZonalCleanup = 51,
   kFsckCheckpoint = 70,
+  kLossList = 71,
 };
 
 struct Trailer {

@@ -8,6 +8,7 @@
 #include "format/control.pb.h"
 #include "format/fsck.pb.h"
 #include "format/keys.h"
+#include "format/repair.pb.h"
 #include "format/zonal.pb.h"
 #include "format/zonal_keys.h"
 #include "gc/run_format.h"
@@ -48,6 +49,8 @@ std::string_view GetKindName(ObjectKind kind) {
       return "run";
     case ObjectKind::kFsckCheckpoint:
       return "fsck_checkpoint";
+    case ObjectKind::kLossList:
+      return "loss_list";
     case ObjectKind::kRegistration:
       return "registration";
     case ObjectKind::kZonalSet:
@@ -109,6 +112,8 @@ Result<Json> DecodeMetadataAsJson(const std::string& key, const ObjectMetadata& 
       return DecodeAsJson<pb::IndexRoot>(object.metadata);
     case ObjectKind::kFsckCheckpoint:
       return DecodeAsJson<pb::FsckCheckpoint>(object.metadata);
+    case ObjectKind::kLossList:
+      return DecodeAsJson<pb::LossList>(object.metadata);
     case ObjectKind::kRun:
       return DecodeAsJson<pb::RunMetadata>(object.metadata);
     default:

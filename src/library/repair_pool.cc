@@ -33,7 +33,7 @@ Result<RepairReport> RepairPool(const NodeOptions& node_options, const RepairOpt
   DEED_ASSIGN_OR_RETURN(RepairReport report, loop.RunBlocking([&] {
     return RepairOnLoop(loop, node_options, options, lost_data);
   }));
-  if (!options.discards_lost || options.is_dry_run || lost_data.empty()) {
+  if (!NeedsDiscardOfData(options, lost_data)) {
     return report;
   }
   NodeOptions remover_options = node_options;

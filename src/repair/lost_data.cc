@@ -14,6 +14,7 @@
 #include "fsck/fsck_receipts.h"
 #include "node/node_components.h"
 #include "node/node_core.h"
+#include "repair/loss_lists.h"
 #include "replica/receipt_reader.h"
 
 namespace deed {
@@ -29,7 +30,7 @@ class ShardDiscarder {
  public:
   ShardDiscarder(RepairContext& context, NodeCore& node, std::string shard)
       : context_(context.fsck),
-        options_(context.options),
+        repair_(context),
         node_(node),
         shard_(std::move(shard)),
         discarded_(context.report.losses) {}
@@ -46,6 +47,7 @@ class ShardDiscarder {
       DEED_CO_ASSIGN_OR_RETURN(parts, co_await FindLostParts());
       std::erase_if(parts, is_bound);
     }
+    DEED_CO_RETURN_IF_ERROR(co_await AnnounceParts(parts));
     for (const PartProblems& part : parts) {
       DEED_CO_RETURN_IF_ERROR(co_await RemoveInternalPart(part));
     }
@@ -70,10 +72,14 @@ class ShardDiscarder {
     co_return std::vector(parts.begin(), parts.end());
   }
 
-  void AnnouncePart(const PartProblems& part) const {
-    for (const FsckProblem& problem : part) {
-      AnnounceDiscard(options_, DescribeLoss(problem));
+  Task<Status> AnnounceParts(const std::vector<PartProblems>& parts) {
+    std::vector<RepairLoss> losses;
+    for (const FsckProblem& problem : parts | std::views::join) {
+      if (!problem.part_name.starts_with(kStagedPrefix)) {  // It is discarded once it is bound.
+        losses.push_back(DescribeLoss(problem));
+      }
     }
+    return AnnounceDiscards(repair_, std::move(losses));
   }
 
   void ListDiscarded(const PartProblems& part) {
@@ -83,7 +89,7 @@ class ShardDiscarder {
   }
 
   Task<Status> RemoveBoundParts(std::vector<PartProblems> parts) {
-    std::ranges::for_each(parts, [this](const PartProblems& part) { AnnouncePart(part); });
+    DEED_CO_RETURN_IF_ERROR(co_await AnnounceParts(parts));
     while (!parts.empty()) {
       const auto first = parts.end() - std::ssize(parts | std::views::take(kRemovalsPerRecord));
       Transaction transaction;
@@ -163,7 +169,6 @@ class ShardDiscarder {
       }
     });
     change.removed.push_back(part);
-    AnnouncePart(problems);
     position_ = session_->Append({.changes = {std::move(change)}});
     ListDiscarded(problems);
     co_return Status();
@@ -174,6 +179,9 @@ class ShardDiscarder {
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<ReceiptRunPointer> lost_runs,
                              co_await FindLostRuns());
     for (const ReceiptRunPointer& run : lost_runs) {
+      const RepairLoss loss = DescribeLoss(
+          DescribeLostReceipts(shard_.namespace_name(), *run, "their pack is damaged"));
+      DEED_CO_RETURN_IF_ERROR(co_await AnnounceDiscards(repair_, {loss}));
       DEED_CO_ASSIGN_OR_RETURN(const ShardLeaderPointer leader, co_await AcquireShard());
       const auto is_same_run = [&](const ReceiptRunPointer& listed) {
         return listed->span().object_id() == run->span().object_id() &&
@@ -186,9 +194,7 @@ class ShardDiscarder {
       *change.header.mutable_receipt_edit()->add_removed_runs() = *run;
       pb::Horizon& horizon = *change.header.mutable_horizon() = leader->state().horizon();
       horizon.set_horizon_ms(std::max(horizon.horizon_ms(), run->max_time_ms() + 1));
-      discarded_.push_back(DescribeLoss(
-          DescribeLostReceipts(shard_.namespace_name(), *run, "their pack is damaged")));
-      AnnounceDiscard(options_, discarded_.back());
+      discarded_.push_back(loss);
       position_ = session_->Append({.changes = {std::move(change)}});
     }
     co_return Status();
@@ -214,7 +220,7 @@ class ShardDiscarder {
   }
 
   FsckContext& context_;
-  const RepairOptions& options_;
+  RepairContext& repair_;
   NodeCore& node_;
   const ShardId shard_;
   std::vector<RepairLoss>& discarded_;
@@ -254,12 +260,6 @@ RepairLoss DescribeLoss(const FsckProblem& problem) {
 PartPointer ReplaceViewRevision(pb::View view, LogId log) {
   view.mutable_position()->set_log_id(log.value);
   return CreateViewPart(view);
-}
-
-void AnnounceDiscard(const RepairOptions& options, const RepairLoss& loss) {
-  if (options.on_discard) {
-    options.on_discard(DescribeLoss(loss));
-  }
 }
 
 Task<Status> DiscardLostDataOfShard(RepairContext& context, NodeCore& node, std::string shard) {

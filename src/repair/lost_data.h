@@ -26,9 +26,6 @@ RepairLoss DescribeLoss(const FsckProblem& problem);
 // longer serves the listings of its former revision, which would lack what is lost.
 PartPointer ReplaceViewRevision(pb::View view, LogId log);
 
-// Tells the caller of the repair that `loss` is about to be discarded.
-void AnnounceDiscard(const RepairOptions& options, const RepairLoss& loss);
-
 // Reads what `shard` now has in the suspect objects, removes whatever is unreadable,
 // and adds that to the losses of the report. It leaves a part that a caller has changed meanwhile.
 Task<Status> DiscardLostDataOfShard(RepairContext& context, NodeCore& node, std::string shard);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <iterator>
-#include <set>
 #include <utility>
 
 #include "attempt/replacement.h"
@@ -11,10 +10,10 @@
 #include "catalog/view_parts.h"
 #include "format/keys.h"
 #include "format/shard_name.h"
-#include "node/node_components.h"
-#include "node/node_core.h"
 #include "pool/binding.h"
+#include "repair/loss_lists.h"
 #include "repair/lost_data.h"
+#include "repair/repair_node.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -119,19 +118,6 @@ Status InvalidateHistory(PoolAccess& pool, LogId log, ShardReplica& replica) {
   return replica.ApplyPiece(DecodedPiece(std::move(piece)));
 }
 
-// The collector would wait long for an unsealed log, since the repair's logs have no address.
-Task<Status> CloseLogs(RepairContext& context, OwnLog& own_log, LogId first_log) {
-  // If another process has sealed the first log, Close would abandon the opening of the next.
-  DEED_CO_ASSIGN_OR_RETURN(const SessionPointer last,
-                           co_await own_log.WaitForSession(context.GetDeadline()));
-  co_await own_log.Close(context.GetDeadline());
-  for (const LogId log : std::set{first_log, last->log()}) {  // Close ignores a timeout.
-    LogTail tail(context.pool, log);
-    DEED_CO_RETURN_IF_ERROR((co_await tail.Seal(context.GetDeadline())).status());
-  }
-  co_return Status();
-}
-
 Task<Status> CheckMoveFinished(RepairContext& context, const TermLocations& locations) {
   DEED_CO_ASSIGN_OR_RETURN(
       const BindingRevision binding,
@@ -171,18 +157,15 @@ RepairAction DescribeMove(const NamespaceDiagnosis& diagnosis) {
 
 Task<Status> MoveNamespaces(RepairContext& context, std::vector<NamespaceMove> moves,
                             std::vector<RepairLoss>& discarded_losses) {
-  NodeOptions options;
-  options.server_id = "repair";
-  options.mode = NodeMode::kTransient;
-  NodeCore node(context.pool, /*transport=*/nullptr, context.settings, options);
-  OwnLog& own_log = node.components().own_log;
-  DEED_CO_ASSIGN_OR_RETURN(const SessionPointer session,
-                           co_await own_log.WaitForSession(context.GetDeadline()));
+  std::vector<RepairLoss> losses;
+  for (const NamespaceMove& move : moves) {
+    std::ranges::copy(move.salvage.losses, std::back_inserter(losses));
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await AnnounceDiscards(context, std::move(losses)));
+  RepairNode node(context);
+  DEED_CO_ASSIGN_OR_RETURN(const SessionPointer session, co_await node.OpenLog());
   const auto adopt = [&](NamespaceMove& move) -> Task<Status> {
     auto& [diagnosis, salvage] = move;
-    for (const RepairLoss& loss : salvage.losses) {
-      AnnounceDiscard(context.options, loss);
-    }
     if (!salvage.losses.empty()) {
       DEED_CO_RETURN_IF_ERROR(InvalidateHistory(context.pool, session->log(), salvage.replica));
     }
@@ -201,7 +184,7 @@ Task<Status> MoveNamespaces(RepairContext& context, std::vector<NamespaceMove> m
   };
   DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(context.pool.runtime, moves.size(),
                                                  kMaxRequestsInFlight, try_adoption));
-  DEED_CO_RETURN_IF_ERROR(co_await CloseLogs(context, own_log, session->log()));
+  DEED_CO_RETURN_IF_ERROR(co_await node.CloseLogs());
   DEED_CO_RETURN_IF_ERROR(first_error);
   co_return co_await RunInParallel(
       context.pool.runtime, moves.size(), kMaxRequestsInFlight,

@@ -11,14 +11,17 @@
 
 #include "attempt/replacement.h"
 #include "base/names.h"
+#include "catalog/internal_parts.h"
 #include "format/keys.h"
+#include "format/shard_name.h"
 #include "fsck/fsck_trace.h"
 #include "gc/retirement.h"
 #include "pool/binding.h"
 #include "repair/control_repair.h"
 #include "repair/leader_rewrite.h"
-#include "repair/lost_data.h"
+#include "repair/loss_lists.h"
 #include "repair/namespace_move.h"
+#include "repair/removed_parts.h"
 #include "repair/shard_map_repair.h"
 #include "repair/shared_transactions.h"
 #include "repair/term_directory.h"
@@ -34,6 +37,7 @@ constexpr int kMaxTryCount = 8;
 struct RepairProgress {
   std::set<LogId> silent_logs;  // Their writers have not answered a request for a checkpoint.
   std::vector<RepairLoss> discarded_losses;
+  bool is_refused = false;  // The last try needed `divides_transactions`, so no other follows.
 };
 
 // One try. It fails with kPreconditionFailed if a node or another repair has changed a binding
@@ -58,6 +62,7 @@ class NamespaceRepair {
       DEED_CO_ASSIGN_OR_RETURN(is_final, co_await SealLogs());
     }
     DEED_CO_RETURN_IF_ERROR(co_await AddSharedTransactions());
+    DEED_CO_RETURN_IF_ERROR(CheckDivisionIsPermitted());
     DEED_CO_RETURN_IF_ERROR(co_await ExecutePlans());
     for (const LogId id : trace_.unreadable_logs) {
       if (PartialLog* log = directory_.FindLog(id)) {
@@ -294,7 +299,10 @@ class NamespaceRepair {
     for (const auto& [name, partners] : trace_.partner_tables) {
       transactions.AddPartners(name, partners);
     }
+    divided_try_ids_ = transactions.ListDividedTries();
+    has_divided_transaction_ = !divided_try_ids_.empty();
     for (auto& [name, loss] : transactions.ListLosses()) {
+      has_divided_transaction_ = true;
       Salvage& salvage = plans_.at(name).salvage;
       DEED_CO_RETURN_IF_ERROR(salvage.replica.ApplyPiece(
           DecodedPiece(transactions.CreateLinkReplacement(name, loss.namespace_name))));
@@ -303,7 +311,50 @@ class NamespaceRepair {
     co_return Status();
   }
 
+  Status CheckDivisionIsPermitted() {
+    const RepairOptions& options = context_.options;
+    progress_.is_refused = has_divided_transaction_ && options.discards_lost &&
+                           !options.is_dry_run && !options.divides_transactions;
+    if (!progress_.is_refused) {
+      return {};
+    }
+    return MakeError(StatusCode::kPreconditionFailed,
+                     "the discard may leave a transaction applied in only some of its shards or "
+                     "namespaces, which --dry-run lists; restore the lost objects, or add "
+                     "--divide-transactions, which copies the parts that it has removed into {}",
+                     kLostNamespace);
+  }
+
+  // A second pass, so that only the manifests of the divided transactions stay in memory.
+  Task<Status> CopyPartsOfDividedTransactions() {
+    std::vector<UnboundPart> parts;
+    const auto add_parts = [&](const pb::Segment& segment) {
+      for (const pb::Change& change : segment.changes()) {
+        for (const pb::Part& part : change.removed()) {
+          if (divided_try_ids_.contains(change.try_id()) && !IsInternalName(part.name())) {
+            parts.push_back(
+                {std::string(GetNamespaceOfShard(change.namespace_name())), SerializePart(part)});
+          }
+        }
+      }
+    };
+    if (!divided_try_ids_.empty() &&
+        (context_.options.discards_lost || context_.options.is_dry_run)) {
+      DEED_CO_RETURN_IF_ERROR(co_await directory_.VisitRecentSegments(add_parts));
+    }
+    co_return co_await CopyRemovedParts(context_, std::move(parts));
+  }
+
+  Task<Status> ExecuteMoves(std::vector<NamespaceMove> moves) {
+    if (moves.empty()) {
+      co_return Status();
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await KeepCollectorStopped(context_));
+    co_return co_await MoveNamespaces(context_, std::move(moves), progress_.discarded_losses);
+  }
+
   Task<Status> ExecutePlans() {
+    std::vector<NamespaceMove> lost_namespace_moves;
     std::vector<NamespaceMove> moves;
     for (auto& [name, plan] : plans_) {
       const TermLocations& locations = plan.diagnosis.locations;
@@ -321,17 +372,18 @@ class NamespaceRepair {
           DEED_CO_RETURN_IF_ERROR(co_await shard_maps_.RestoreMap(
               context_.fsck, trace_.namespace_names, plan.salvage.replica));
         }
-        moves.push_back({plan.diagnosis, std::move(plan.salvage)});
+        (GetNamespaceOfShard(name) == kLostNamespace ? lost_namespace_moves : moves)
+            .push_back({plan.diagnosis, std::move(plan.salvage)});
       }
     }
-    if (moves.empty()) {
-      co_return Status();
-    }
-    DEED_CO_RETURN_IF_ERROR(co_await KeepCollectorStopped(context_));
-    co_return co_await MoveNamespaces(context_, std::move(moves), progress_.discarded_losses);
+    // S108: the copies precede the discard, after which no repair finds the transactions again.
+    DEED_CO_RETURN_IF_ERROR(co_await ExecuteMoves(std::move(lost_namespace_moves)));
+    DEED_CO_RETURN_IF_ERROR(co_await CopyPartsOfDividedTransactions());
+    co_return co_await ExecuteMoves(std::move(moves));
   }
 
-  // A node of 0.3.0 can seal a gap. Its namespaces are then readable, without the later changes.
+  // A node of 0.3.0 may have sealed a gap. Its namespaces are then readable, without the later
+  // changes.
   Task<Status> ReportSealedGap(PartialLog& log) {
     uint64_t slot = log.head().floor();
     DEED_CO_ASSIGN_OR_RETURN(const auto segments, co_await log.ReadSegments(slot));
@@ -347,7 +399,8 @@ class NamespaceRepair {
                            slot, log.end_position() - 1)});
       is_complete_ = is_complete_ && context_.options.discards_lost;
       if (is_complete_ && !context_.options.is_dry_run) {
-        AnnounceDiscard(context_.options, progress_.discarded_losses.back());
+        DEED_CO_RETURN_IF_ERROR(
+            co_await AnnounceDiscards(context_, {progress_.discarded_losses.back()}));
       }
     }
     co_return IsDamage(object.code()) ? Status() : object.status();
@@ -377,6 +430,8 @@ class NamespaceRepair {
   TraceSummary trace_;
   std::map<std::string, Plan> plans_;
   bool is_complete_ = false;  // No plan is skipped.
+  std::set<uint64_t> divided_try_ids_;
+  bool has_divided_transaction_ = false;  // Also one that only the links show.
   ShardMapRepair shard_maps_;
 };
 
@@ -388,7 +443,7 @@ Task<Result<bool>> RepairNamespaces(RepairContext& context) {
   for (int try_count = 1;; ++try_count) {
     NamespaceRepair repair(context, progress);
     const Result<bool> is_complete = co_await repair.Run();
-    if (is_complete.code() != StatusCode::kPreconditionFailed) {
+    if (is_complete.code() != StatusCode::kPreconditionFailed || progress.is_refused) {
       std::ranges::move(progress.discarded_losses, std::back_inserter(context.report.losses));
       co_return is_complete;
     }

@@ -22,6 +22,7 @@
 #include "pool/store_safety.h"
 #include "pool/unloaded_directory.h"
 #include "repair/control_repair.h"
+#include "repair/loss_lists.h"
 #include "repair/lost_data.h"
 #include "repair/namespace_repair.h"
 #include "repair/zonal_repair.h"
@@ -198,15 +199,6 @@ void SetRemainingProblems(FsckReport check, RepairReport& report) {
   report.remaining_problems = std::move(check.problems);
 }
 
-void SortLosses(std::vector<RepairLoss>& losses) {
-  const auto get_key = [](const RepairLoss& loss) {
-    return std::tie(loss.namespace_name, loss.part_name, loss.part_version, loss.object_key,
-                    loss.message);
-  };
-  std::ranges::sort(losses, {}, get_key);
-  losses.erase(std::ranges::unique(losses, {}, get_key).begin(), losses.end());
-}
-
 void AddFinalCheck(FsckReport check, const RepairOptions& options, RepairReport& report) {
   for (RepairLoss& loss : report.losses) {
     loss = DescribeLoss(std::move(loss));
@@ -287,6 +279,9 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
     std::ranges::copy_if(check.problems, std::back_inserter(*lost_data), IsLostData);
   }
   AddFinalCheck(std::move(check), options, report);
+  if (lost_data == nullptr || !NeedsDiscardOfData(options, *lost_data)) {
+    DEED_CO_RETURN_IF_ERROR(co_await ReportEarlierLosses(context));
+  }
   co_return report;
 }
 
@@ -315,6 +310,9 @@ Task<Result<RepairReport>> DiscardLostData(NodeCore& node, RepairOptions options
     SetRemainingProblems(std::move(check), report);
   }
   SortLosses(report.losses);
+  FsckContext fsck{pool, settings.member_shard_count(), fsck_options, timeout, checks};
+  RepairContext context{pool, settings, options, fsck, report};
+  DEED_CO_RETURN_IF_ERROR(co_await ReportEarlierLosses(context));
   co_return report;
 }
 

@@ -17,6 +17,12 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
                                                Duration timeout,
                                                std::vector<FsckProblem>* lost_data = nullptr);
 
+// Returns true if DiscardLostData must follow RepairStoredObjects.
+inline bool NeedsDiscardOfData(const RepairOptions& options,
+                               const std::vector<FsckProblem>& lost_data) {
+  return options.discards_lost && !options.is_dry_run && !lost_data.empty();
+}
+
 // Removes what is still lost in the objects of `lost_data`, and checks the pool again (S74).
 // Returns `report` with the parts and receipts that were removed, and the problems that remain.
 Task<Result<RepairReport>> DiscardLostData(NodeCore& node, RepairOptions options, Duration timeout,

@@ -209,6 +209,19 @@ pb::SnapshotPiece SharedTransactions::CreateLinkReplacement(const std::string& d
   return piece;
 }
 
+std::set<uint64_t> SharedTransactions::ListDividedTries() const {
+  std::set<uint64_t> try_ids;
+  for (const auto& [try_id, transaction] : tries_) {
+    const std::optional<std::string> cause = FindCause(transaction);
+    for (const auto& [shard, share] : transaction.shares) {
+      if (cause && shard != *cause && !(share.intent && IsReadOnly(*share.intent))) {
+        try_ids.insert(try_id);
+      }
+    }
+  }
+  return try_ids;
+}
+
 std::multimap<std::string, RepairLoss> SharedTransactions::ListLosses() const {
   std::multimap<std::string, RepairLoss> losses;
   std::set<std::pair<std::string, std::string>> listed_pairs;  // The damaged shard is the first.

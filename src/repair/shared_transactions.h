@@ -28,6 +28,9 @@ class SharedTransactions {
   // and that will not take effect in all of its shards. The key is the damaged shard.
   std::multimap<std::string, RepairLoss> ListLosses() const;
 
+  // Returns the ids of those transactions, and of such transactions within one namespace.
+  std::set<uint64_t> ListDividedTries() const;
+
   // Returns a piece after which the links of `damaged_shard` show no loss with `partner` any more,
   // so that a later repair does not list it again.
   pb::SnapshotPiece CreateLinkReplacement(const std::string& damaged_shard,

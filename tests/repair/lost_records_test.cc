@@ -1,6 +1,4 @@
 // What a repair lists and invalidates after a loss of records, and what it must not list (S74).
-#include <gtest/gtest-spi.h>
-
 #include "attempt/replacement.h"
 #include "log/checkpoint.h"
 #include "log/log_evidence.h"
@@ -550,16 +548,6 @@ TEST_F(LostRecordsTest, LostHeadOfARetiredLogWithItsRegistrationIsNoLoss) {
   const RepairReport report = Repair();
   EXPECT_THAT(report.losses, IsEmpty());
   EXPECT_THAT(report.remaining_problems, IsEmpty());
-}
-
-// Expected to fail: see journal/bugs/repair_leaves_transaction_half_applied.md.
-TEST_F(LostRecordsTest, KnownBugDiscardLeavesARenamedPartInNeitherNamespace) {
-  StartTwoLeaders();
-  LoseSegments(RecordSegments(*target_, [&] { return RenamePart(); }));
-  Repair(kDiscard);
-  const auto owner_count = std::ranges::count(ListStoredNames("source"), "part") +
-                           std::ranges::count(ListStoredNames("target"), "part");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(owner_count, 1), "owner_count");
 }
 
 TEST_F(LostRecordsTest, ListsTheNamespaceWhoseRecordsAreCollected) {

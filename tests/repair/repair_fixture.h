@@ -16,7 +16,7 @@
 namespace deed {
 
 inline constexpr Duration kRepairTimeout = 20s;
-inline const RepairOptions kDiscard{.discards_lost = true};
+inline const RepairOptions kDiscard{.discards_lost = true, .divides_transactions = true};
 
 // A cluster whose collector runs only if a test enables it.
 class RepairCluster {

@@ -1,0 +1,180 @@
+#include "repair/removed_parts.h"
+
+#include <algorithm>
+#include <deque>
+#include <iterator>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "attempt/replacement.h"
+#include "base/names.h"
+#include "catalog/manifest.h"
+#include "catalog/version.h"
+#include "data/extent_reader.h"
+#include "data/upload_session.h"
+#include "deed/limits.h"
+#include "format/keys.h"
+#include "repair/repair_node.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxPartCopiesInFlight = 16;
+constexpr uint64_t kCopyBatchBytes = uint64_t{16} << 20;
+
+std::string GetCopyName(const UnboundPart& removed) {
+  const auto format_name = [&](std::string_view name) {
+    return fmt::format("{}/{}/{}", removed.namespace_name, name,
+                       FormatVersion(removed.part->version()));
+  };
+  const std::string name = format_name(removed.part->name());
+  return name.size() <= kMaxPartNameBytes
+             ? name
+             : format_name(EncodeHex(ViewBytes(ComputeSha256(removed.part->name()))));
+}
+
+RepairAction DescribeCopy(const UnboundPart& removed) {
+  return {
+      GetBindingKey(kLostNamespace),
+      fmt::format(
+          "copy part {}, which a divided transaction has removed from namespace {}, to {} in {}",
+          QuoteText(removed.part->name()), QuoteText(removed.namespace_name),
+          QuoteText(GetCopyName(removed)), kLostNamespace)};
+}
+
+// Reads the extents of one manifest in batches, and uploads them again.
+class PartCopy {
+ public:
+  PartCopy(RepairContext& context, ExtentReader& reader, Uploader& uploader)
+      : context_(context), reader_(reader), session_(std::make_shared<UploadSession>(uploader)) {}
+
+  // Returns nullopt if an object of `content` is deleted or damaged.
+  Task<Result<std::optional<Upload>>> StageContent(pb::Content content) {
+    DEED_CO_ASSIGN_OR_RETURN(const pb::FileList files, DecodeFiles(content));
+    for (const pb::File& file : files.files()) {
+      for (const pb::Extent& extent : file.extents()) {
+        DEED_CO_ASSIGN_OR_RETURN(LocatedExtent location, LocateExtent(extent, content.spans()));
+        unread_extents_.push_back(std::move(location));
+      }
+    }
+    for (const pb::File& file : files.files()) {
+      DEED_CO_RETURN_IF_ERROR(encoder_.BeginFile(file.path()));
+      for (int index = 0; index < file.extents_size(); ++index) {
+        const Status status = batch_.empty() ? co_await ReadBatch() : Status();
+        if (context_.fsck.IsDamage(status)) {
+          co_return std::optional<Upload>();
+        }
+        DEED_CO_RETURN_IF_ERROR(status);
+        DEED_CO_RETURN_IF_ERROR(encoder_.Append(batch_.front()));
+        batch_.pop_front();
+        StartTransfers();
+      }
+    }
+    DEED_CO_ASSIGN_OR_RETURN(FinishedPart part, encoder_.Finish());
+    StartTransfers();
+    session_->SetPart(std::move(part));
+    co_return std::optional(Upload(session_));
+  }
+
+ private:
+  Task<Status> ReadBatch() {
+    for (const Future<Status>& transfer : std::exchange(transfers_, {})) {  // Bounds the memory.
+      if (!co_await transfer.Wait(context_.GetDeadline()) || !transfer.Get().ok()) {
+        co_return MakeError(StatusCode::kUnavailable,
+                            "cannot upload the copy of a removed part: {}",
+                            transfer.IsReady() ? transfer.Get().message() : "timeout");
+      }
+    }
+    std::vector<LocatedExtent> extents;
+    for (uint64_t size_bytes = 0; size_bytes < kCopyBatchBytes && !unread_extents_.empty();
+         unread_extents_.pop_front()) {
+      size_bytes += extents.emplace_back(std::move(unread_extents_.front())).size;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(
+        std::vector<std::string> contents,
+        co_await reader_.ReadExtents(std::move(extents), context_.GetDeadline()));
+    std::ranges::move(contents, std::back_inserter(batch_));
+    co_return Status();
+  }
+
+  void StartTransfers() {
+    for (UnhashedObject& object : encoder_.TakeObjects()) {
+      session_->AddObject(std::move(object), [transfer = transfers_.emplace_back()](
+                                                 const Status& status) { transfer.Set(status); });
+    }
+  }
+
+  RepairContext& context_;
+  ExtentReader& reader_;
+  const std::shared_ptr<UploadSession> session_;
+  PartEncoder encoder_{{.pack_threshold_bytes = context_.settings.pack_threshold_bytes(),
+                        .chunk_bytes = context_.settings.chunk_bytes()}};
+  std::deque<LocatedExtent> unread_extents_;
+  std::deque<std::string> batch_;
+  std::vector<Future<Status>> transfers_;
+};
+
+class RemovedPartCopier {
+ public:
+  explicit RemovedPartCopier(RepairContext& context) : context_(context) {}
+
+  Task<Status> Run(std::vector<UnboundPart> parts) {
+    DEED_CO_RETURN_IF_ERROR((co_await node_.OpenLog()).status());
+    const Status status = co_await context_.fsck.RunPhase(
+        "copying removed parts", parts.size(), kMaxPartCopiesInFlight,
+        [&](size_t index) { return CopyPart(parts[index]); });
+    const Status closure = co_await node_.CloseLogs();
+    co_return status.ok() ? closure : status;
+  }
+
+ private:
+  Task<Status> CopyPart(const UnboundPart& removed) {
+    const pb::Part part = removed.part->Decode();
+    PartCopy copy(context_, reader_, uploader_);
+    DEED_CO_ASSIGN_OR_RETURN(std::optional<Upload> upload,
+                             co_await copy.StageContent(part.content()));
+    if (!upload) {
+      co_return Status();
+    }
+    Put put{.namespace_name = kLostNamespace,
+            .name = GetCopyName(removed),
+            .upload = *std::move(upload),
+            .overwrite = true};
+    for (const pb::Attribute& attribute : part.attributes()) {
+      put.attributes[attribute.key()] = attribute.value();
+    }
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(context_.fsck.timeout);
+    DEED_CO_ASSIGN_OR_RETURN(
+        const Outcome outcome,
+        co_await node_.core().Commit(
+            {.mutations = {std::move(put)}, .timeout = std::max(timeout, kDefaultTimeout)}));
+    if (outcome.kind != OutcomeKind::kCommitted) {
+      co_return MakeError(
+          StatusCode::kUnavailable, "the copy of part {} into {} is {}: {}; repeat the repair",
+          QuoteText(part.name()), kLostNamespace, GetOutcomeName(outcome.kind), outcome.message);
+    }
+    context_.pool.runtime.Count<"repair.copied_parts">();
+    context_.report.actions.push_back(DescribeCopy(removed));
+    co_return Status();
+  }
+
+  RepairContext& context_;
+  RepairNode node_{context_};
+  ExtentReader reader_{context_.pool};
+  Uploader uploader_{context_.pool, node_.core().GetReferenceSource()};
+};
+
+}  // namespace
+
+Task<Status> CopyRemovedParts(RepairContext& context, std::vector<UnboundPart> parts) {
+  if (context.options.is_dry_run || parts.empty()) {
+    std::ranges::transform(parts, std::back_inserter(context.report.actions), DescribeCopy);
+    co_return Status();
+  }
+  RemovedPartCopier copier(context);
+  co_return co_await copier.Run(std::move(parts));
+}
+
+}  // namespace deed
