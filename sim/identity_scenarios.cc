@@ -11,9 +11,11 @@
 #include "format/keys.h"
 #include "log/members.h"
 #include "node/node_components.h"
+#include "repair/removed_parts.h"
 #include "repair/repair.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
+#include "sim/damage/repair_process.h"
 #include "sim/reporter.h"
 #include "sim/upgrade_scenario.h"
 #include "zonal/zonal_config.h"
@@ -107,6 +109,8 @@ class Scenario {
                                               &Scenario::LoseZonalQuorum};
     return Run(kScenarios.at(seed_ / kSeedPeriod % kScenarios.size()));
   }
+
+  SeedResult RunRepairScenario() { return Run(&Scenario::LoseRecordsOfRename); }
 
  private:
   SeedResult Run(void (Scenario::*scenario)()) {
@@ -281,6 +285,67 @@ class Scenario {
     CheckAfterRestart(third);
   }
 
+  // Either leader of a rename loses some of its segments, and the first repair may crash (S108).
+  void LoseRecordsOfRename() {
+    NodeConfig& config = cluster_.default_config();
+    config.options.collector.is_enabled = false;  // So the bytes of the part remain.
+    config.tuning.leader.adoption_checkpoint_delay = 60min;
+    config.tuning.leader.log.checkpoint_segment_count = 100;
+    SimNode& source = cluster_.StartNode("source");
+    SimNode& target = cluster_.StartNode("target");
+    const std::string target_name = deployment_.DrawBelow(2) == 0 ? "home" : "target";
+    const FileMap files = {{"data", std::string(1 + deployment_.DrawBelow(200), 'x')}};
+    std::ignore = source.Run(source.Publish({"source", "part", {}}, files));
+    std::ignore = target.Run(target.Publish({target_name, "earlier", {}}, {}));
+    const ObjectMap earlier_objects = deployment_.CopyObjects();
+    std::ignore =
+        source.Run(source.core().Commit({{Rename{"source", "part", "part", target_name}}}));
+    deployment_.RunForAtMost(2s);
+    const ObjectMap objects = deployment_.CopyObjects();
+    std::ignore = source.Run(source.Publish({"source", "later", {}}, {}));
+    std::ignore = target.Run(target.Publish({target_name, "later", {}}, {}));
+    cluster_.CrashNode(source);
+    cluster_.CrashNode(target);
+    for (const auto& [key, object] : objects) {
+      if (!earlier_objects.contains(key) && ObjectId::ParseKey(key) &&
+          deployment_.DrawBelow(2) == 0) {
+        std::ignore = cluster_.server().objects().Delete(key);
+      }
+    }
+    DiscardLossesAfterCrashedRepair();
+    config.options.collector.is_enabled = true;
+    SimNode& node = cluster_.StartNode("node");
+    cluster_.scheduler().RunFor(30s);
+    reporter_.Check(
+        std::ranges::any_of(
+            std::array<std::string, 3>{"source", target_name, kLostNamespace},
+            [&](const std::string& name) { return HasPartWithFiles(node, name, files); }),
+        "S108: no namespace has the renamed part after the repair");
+  }
+
+  void DiscardLossesAfterCrashedRepair() {
+    const RepairOptions options{.discards_lost = true, .divides_transactions = true};
+    {
+      RepairProcess crashed(cluster_, "crashed", options, 30s);
+      crashed.PauseAt([count = deployment_.DrawBelow(80)](const StoreEvent& event) mutable {
+        return event.method == StoreMethod::kPut && !event.is_reply && count-- == 0;
+      });
+      crashed.RunUntilPaused();
+    }
+    cluster_.scheduler().RunFor(2min);  // Its leases end.
+    const Status status = RepairProcess(cluster_, "repair", options, 30s).Finish().status();
+    reporter_.Check(status.ok(), "S108: the repair fails: {}", status.message());
+  }
+
+  static bool HasPartWithFiles(SimNode& node, const std::string& name, const FileMap& files) {
+    const Result<PartPage> page =
+        node.Run(node.core().ListParts(name, {}, node.runtime().GetTime() + 30s));
+    return page.ok() && std::ranges::any_of(page->parts, [&](const PartInfo& part) {
+             const Result<FileMap> stored = node.Run(node.Fetch({name, part.name}));
+             return stored.ok() && *stored == files;
+           });
+  }
+
   SimNode& StartZonalNode() {
     NodeConfig& config = cluster_.default_config();
     config.options.collector.is_enabled = true;
@@ -402,7 +467,8 @@ bool IsIdentitySeed(uint64_t seed) { return seed % kSeedPeriod == kSeedPeriod - 
 SeedResult RunIdentityScenario(uint64_t seed, bool is_tracing) {
   SeedResult result = Scenario(seed, is_tracing).RunProcessScenario();
   for (const SeedResult& other :
-       {Scenario(seed, is_tracing).RunBucketScenario(), RunUpgradeScenario(seed, is_tracing)}) {
+       {Scenario(seed, is_tracing).RunBucketScenario(),
+        Scenario(seed, is_tracing).RunRepairScenario(), RunUpgradeScenario(seed, is_tracing)}) {
     result.violations.insert(result.violations.end(), other.violations.begin(),
                              other.violations.end());
     result.digest ^= other.digest;

@@ -13,7 +13,6 @@
 #include "gc/control.h"
 #include "pool/binding.h"
 #include "pool/pool_setup.h"
-#include "repair/removed_parts.h"
 #include "sim/damage/injector.h"
 #include "sim/damage/repair_process.h"
 #include "sim/damage/workload.h"
@@ -121,8 +120,8 @@ class DamageScenario {
                     change.key);
     reporter_.AddToDigest(change.body);
     injector_.Observe(change);
-    if (change.is_delete || change.key.starts_with("losses/")) {
-      (change.is_delete ? deleted_bytes_ : listed_loss_bytes_) += std::string(change.body);
+    if (change.key.starts_with("losses/")) {
+      listed_loss_bytes_ += std::string(change.body);
     }
     const bool is_operator = change.client.starts_with("operator");
     const bool is_dry_run = change.client == "dry-run";
@@ -373,38 +372,10 @@ class DamageScenario {
     Check(report.losses.empty() || is_restored || is_taken_over ||
               !(is_disturbed ? announced : discarded.losses).empty(),
           "S31: a loss was discarded without the option");
-    if (!announced.empty()) {
-      CheckRemovedPartsAreCopied(plan);
-    }
     CheckLosses(announced, unreadable_parts);
     const std::vector<PartName> lost_names = CheckLosses(discarded.losses, unreadable_parts);
     if (!is_disturbed) {  // Otherwise the writes since the first report must survive.
       workload_.ForgetParts(lost_names, damage_);
-    }
-  }
-
-  // Covers the renamed parts of one small file that no deleted or damaged object has held.
-  void CheckRemovedPartsAreCopied(const RepairReport& plan) {
-    const std::string lost_bytes = deleted_bytes_ + std::string(damage_.original_body);
-    for (const auto& [name, files] : workload_.renamed_parts()) {
-      const std::string prefix = fmt::format("{}/{}/", name.first, name.second);
-      const auto is_copy = [&](const RepairAction& action) {
-        return action.description.contains(prefix);
-      };
-      if (files.size() > 1 || std::ranges::none_of(plan.actions, is_copy) ||
-          lost_bytes.contains(files.at("small"))) {
-        continue;
-      }
-      SimNode& reader = cluster_.StartNode("reader", NodeMode::kReadOnly);
-      const Result<PartPage> page =
-          reader.Run(reader.core().ListParts(kLostNamespace, {.prefix = prefix}, GetDeadline()));
-      if (Check(page.ok() && page->parts.size() == 1,
-                "S108: the repair has no copy of " + prefix)) {
-        const Result<FileMap> copy =
-            reader.Run(reader.Fetch({kLostNamespace, page->parts[0].name}));
-        Check(copy.ok() && *copy == files, "S108: the repair has a wrong copy of " + prefix);
-      }
-      cluster_.CrashNode(reader);
     }
   }
 
@@ -505,7 +476,6 @@ class DamageScenario {
   bool is_held_by_leader_ = false;
   bool has_interrupted_repair_ = false;
   int blob_restore_count_ = 0;
-  std::string deleted_bytes_;      // Of all deleted objects.
   std::string listed_loss_bytes_;  // Of all lists of losses.
   std::map<std::string, uint64_t> command_counters_;
   std::set<std::string> temporary_keys_;         // Those that a command has written for itself.

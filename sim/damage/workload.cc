@@ -117,7 +117,6 @@ void DamageWorkload::RunOperation(SimNode& node) {
                    {{target, files}});
       break;
     case 2:
-      renamed_parts_[source] = files;
       renamed_names_.insert({{source, target.first}, {target, source.first}});
       ApplyOutcome(commit(Rename{source.first, source.second, target.second, target.first}),
                    {{source, std::nullopt}, {target, files}});

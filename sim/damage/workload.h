@@ -51,9 +51,6 @@ class DamageWorkload {
     return renamed_names_.contains({name, other_namespace});
   }
 
-  // The files that each source of a rename had.
-  const std::map<PartName, FileMap>& renamed_parts() const { return renamed_parts_; }
-
   // Stops checking `names`. An empty name stands for those of its namespace that `damage` may lose.
   void ForgetParts(const std::vector<PartName>& names, const Damage& damage);
   // Checks those names again. No operation has used them meanwhile.
@@ -87,7 +84,6 @@ class DamageWorkload {
   std::map<PartName, FileMap> forgotten_parts_;
   std::set<PartName> forgotten_removed_names_;
   std::set<std::pair<PartName, std::string>> renamed_names_;  // With the other namespace.
-  std::map<PartName, FileMap> renamed_parts_;
   std::map<PartName, OperationId> committed_publishes_;
   std::vector<std::string> stop_reasons_;  // Of the servers that have exited.
   uint64_t name_count_ = 0;

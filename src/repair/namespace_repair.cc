@@ -11,7 +11,6 @@
 
 #include "attempt/replacement.h"
 #include "base/names.h"
-#include "catalog/internal_parts.h"
 #include "format/keys.h"
 #include "format/shard_name.h"
 #include "fsck/fsck_trace.h"
@@ -299,14 +298,21 @@ class NamespaceRepair {
     for (const auto& [name, partners] : trace_.partner_tables) {
       transactions.AddPartners(name, partners);
     }
-    divided_try_ids_ = transactions.ListDividedTries();
-    has_divided_transaction_ = !divided_try_ids_.empty();
+    has_divided_transaction_ = !transactions.ListDividedTries().empty();
     for (auto& [name, loss] : transactions.ListLosses()) {
       has_divided_transaction_ = true;
       Salvage& salvage = plans_.at(name).salvage;
       DEED_CO_RETURN_IF_ERROR(salvage.replica.ApplyPiece(
           DecodedPiece(transactions.CreateLinkReplacement(name, loss.namespace_name))));
       salvage.losses.push_back(std::move(loss));
+    }
+    const auto find_state = [this](const std::string& shard) {
+      return plans_.contains(shard) ? &plans_.at(shard).salvage.replica.state() : nullptr;
+    };
+    if (has_divided_transaction_ &&
+        (context_.options.discards_lost || context_.options.is_dry_run)) {
+      DEED_CO_ASSIGN_OR_RETURN(removed_parts_, co_await FindRemovedParts(context_.fsck, directory_,
+                                                                         transactions, find_state));
     }
     co_return Status();
   }
@@ -323,26 +329,6 @@ class NamespaceRepair {
                      "namespaces, which --dry-run lists; restore the lost objects, or add "
                      "--divide-transactions, which copies the parts that it has removed into {}",
                      kLostNamespace);
-  }
-
-  // A second pass, so that only the manifests of the divided transactions stay in memory.
-  Task<Status> CopyPartsOfDividedTransactions() {
-    std::vector<UnboundPart> parts;
-    const auto add_parts = [&](const pb::Segment& segment) {
-      for (const pb::Change& change : segment.changes()) {
-        for (const pb::Part& part : change.removed()) {
-          if (divided_try_ids_.contains(change.try_id()) && !IsInternalName(part.name())) {
-            parts.push_back(
-                {std::string(GetNamespaceOfShard(change.namespace_name())), SerializePart(part)});
-          }
-        }
-      }
-    };
-    if (!divided_try_ids_.empty() &&
-        (context_.options.discards_lost || context_.options.is_dry_run)) {
-      DEED_CO_RETURN_IF_ERROR(co_await directory_.VisitRecentSegments(add_parts));
-    }
-    co_return co_await CopyRemovedParts(context_, std::move(parts));
   }
 
   Task<Status> ExecuteMoves(std::vector<NamespaceMove> moves) {
@@ -378,7 +364,7 @@ class NamespaceRepair {
     }
     // S108: the copies precede the discard, after which no repair finds the transactions again.
     DEED_CO_RETURN_IF_ERROR(co_await ExecuteMoves(std::move(lost_namespace_moves)));
-    DEED_CO_RETURN_IF_ERROR(co_await CopyPartsOfDividedTransactions());
+    DEED_CO_RETURN_IF_ERROR(co_await CopyRemovedParts(context_, std::move(removed_parts_)));
     co_return co_await ExecuteMoves(std::move(moves));
   }
 
@@ -430,7 +416,7 @@ class NamespaceRepair {
   TraceSummary trace_;
   std::map<std::string, Plan> plans_;
   bool is_complete_ = false;  // No plan is skipped.
-  std::set<uint64_t> divided_try_ids_;
+  std::vector<UnboundPart> removed_parts_;
   bool has_divided_transaction_ = false;  // Also one that only the links show.
   ShardMapRepair shard_maps_;
 };

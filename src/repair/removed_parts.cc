@@ -7,15 +7,17 @@
 #include <optional>
 #include <utility>
 
-#include "attempt/replacement.h"
 #include "base/names.h"
+#include "catalog/internal_parts.h"
 #include "catalog/manifest.h"
 #include "catalog/version.h"
 #include "data/extent_reader.h"
 #include "data/upload_session.h"
 #include "deed/limits.h"
 #include "format/keys.h"
+#include "format/shard_name.h"
 #include "repair/repair_node.h"
+#include "replica/replica_loader.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -23,6 +25,25 @@ namespace {
 
 constexpr size_t kMaxPartCopiesInFlight = 16;
 constexpr uint64_t kCopyBatchBytes = uint64_t{16} << 20;
+
+void AddPart(std::string_view shard, PartPointer part, std::vector<UnboundPart>& parts) {
+  if (part != nullptr && !IsInternalName(part->name())) {
+    parts.push_back({std::string(GetNamespaceOfShard(shard)), std::move(part)});
+  }
+}
+
+void AddPartsOfScope(std::string_view shard, const NamespaceState& state, const pb::Scope& scope,
+                     std::vector<UnboundPart>& parts) {
+  for (const std::string& name : scope.names()) {
+    AddPart(shard, state.FindPart(name), parts);
+  }
+  for (const std::string& prefix : scope.prefixes()) {
+    for (auto entry = state.parts().lower_bound(GetFirstVisibleName(prefix));
+         entry != state.parts().end() && entry->second->name().starts_with(prefix); ++entry) {
+      AddPart(shard, entry->second, parts);
+    }
+  }
+}
 
 std::string GetCopyName(const UnboundPart& removed) {
   const auto format_name = [&](std::string_view name) {
@@ -167,6 +188,35 @@ class RemovedPartCopier {
 };
 
 }  // namespace
+
+Task<Result<std::vector<UnboundPart>>> FindRemovedParts(FsckContext& context,
+                                                        TermDirectory& directory,
+                                                        const SharedTransactions& transactions,
+                                                        SalvageLookup find_salvage) {
+  std::vector<UnboundPart> parts;
+  for (const auto& [shard, scope] : transactions.ListPendingRemovals()) {
+    ReplicaLoader loader(context.pool, context.tails, ShardId(shard));
+    const NamespaceState* state = find_salvage(shard);
+    if (state == nullptr) {
+      DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context.GetDeadline()));
+      state = &loader.state();
+    }
+    AddPartsOfScope(shard, *state, scope, parts);
+  }
+  // The logs are read a second time, so that only these manifests stay in memory.
+  const std::set<uint64_t> try_ids = transactions.ListDividedTries();
+  const auto add_parts = [&](const pb::Segment& segment) {
+    for (const pb::Change& change : segment.changes()) {
+      for (const pb::Part& part : change.removed()) {
+        if (try_ids.contains(change.try_id())) {
+          AddPart(change.namespace_name(), SerializePart(part), parts);
+        }
+      }
+    }
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await directory.VisitRecentSegments(add_parts));
+  co_return parts;
+}
 
 Task<Status> CopyRemovedParts(RepairContext& context, std::vector<UnboundPart> parts) {
   if (context.options.is_dry_run || parts.empty()) {

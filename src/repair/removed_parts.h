@@ -1,11 +1,14 @@
 // Keeps the parts that a divided transaction has removed (S108).
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "format/serialized_part.h"
 #include "repair/repair_context.h"
+#include "repair/shared_transactions.h"
+#include "repair/term_directory.h"
 
 namespace deed {
 
@@ -15,6 +18,15 @@ struct UnboundPart {
   std::string namespace_name;
   PartPointer part;
 };
+
+// Returns the salvaged state of a shard, or null if the shard is intact.
+using SalvageLookup = std::function<const NamespaceState*(const std::string& shard)>;
+
+// Returns the parts that the divided transactions have removed, or will remove after the repair.
+Task<Result<std::vector<UnboundPart>>> FindRemovedParts(FsckContext& context,
+                                                        TermDirectory& directory,
+                                                        const SharedTransactions& transactions,
+                                                        SalvageLookup find_salvage);
 
 // Publishes a copy of each part whose bytes are still stored in kLostNamespace, which must be
 // readable, and lists that as an action. It copies the bytes, because a collector may have

@@ -209,17 +209,42 @@ pb::SnapshotPiece SharedTransactions::CreateLinkReplacement(const std::string& d
   return piece;
 }
 
+bool SharedTransactions::HasLostPartner(const Try& transaction, const std::string& shard,
+                                        const pb::Intent& intent) const {
+  return transaction.is_committed && partners_.contains(shard) &&
+         std::ranges::any_of(std::views::keys(damaged_shards_), [&](const std::string& damaged) {
+           return !transaction.shares.contains(damaged) &&
+                  std::ranges::count(intent.partner_ids(), ComputePartnerId(damaged)) > 0 &&
+                  HasLostLink(damaged, shard);
+         });
+}
+
 std::set<uint64_t> SharedTransactions::ListDividedTries() const {
   std::set<uint64_t> try_ids;
   for (const auto& [try_id, transaction] : tries_) {
     const std::optional<std::string> cause = FindCause(transaction);
     for (const auto& [shard, share] : transaction.shares) {
-      if (cause && shard != *cause && !(share.intent && IsReadOnly(*share.intent))) {
+      const bool is_divided = (cause && shard != *cause) ||
+                              (share.intent && HasLostPartner(transaction, shard, *share.intent));
+      if (is_divided && !(share.intent && IsReadOnly(*share.intent))) {
         try_ids.insert(try_id);
       }
     }
   }
   return try_ids;
+}
+
+std::multimap<std::string, pb::Scope> SharedTransactions::ListPendingRemovals() const {
+  std::multimap<std::string, pb::Scope> removals;
+  for (const uint64_t try_id : ListDividedTries()) {
+    const Try& transaction = tries_.at(try_id);
+    for (const auto& [shard, share] : transaction.shares) {
+      if (transaction.is_decision_pending && share.is_pending && share.intent) {
+        removals.emplace(shard, share.intent->removed());
+      }
+    }
+  }
+  return removals;
 }
 
 std::multimap<std::string, RepairLoss> SharedTransactions::ListLosses() const {

@@ -31,6 +31,9 @@ class SharedTransactions {
   // Returns the ids of those transactions, and of such transactions within one namespace.
   std::set<uint64_t> ListDividedTries() const;
 
+  // Returns the names that the unresolved intents of those tries will remove, by shard.
+  std::multimap<std::string, pb::Scope> ListPendingRemovals() const;
+
   // Returns a piece after which the links of `damaged_shard` show no loss with `partner` any more,
   // so that a later repair does not list it again.
   pb::SnapshotPiece CreateLinkReplacement(const std::string& damaged_shard,
@@ -64,6 +67,9 @@ class SharedTransactions {
   std::optional<std::string> FindCause(const Try& transaction) const;
   // Returns true if the links of both shards show that `shard` has lost one of their transactions.
   bool HasLostLink(const std::string& shard, const std::string& partner) const;
+  // Returns true if `intent` of `shard` names such a partner, and no record shows its share.
+  bool HasLostPartner(const Try& transaction, const std::string& shard,
+                      const pb::Intent& intent) const;
   bool LacksTransaction(const std::string& shard, uint64_t partner_id,
                         const pb::PartnerLink& other) const;
   // Returns the number of transactions with that partner that `shard` has still to resolve.

@@ -139,7 +139,15 @@ def create_derived_id():
 
 def write_split_namespace(environment, log_directory):
     """Splits a namespace by load. Returns a receipt that its leader archives when it exits."""
-    arguments = (*LISTEN_ARGUMENTS, "--no-gc", "--max-shards", 2, "--server-id")
+    arguments = (
+        *LISTEN_ARGUMENTS,
+        "--no-gc",
+        "--max-shards",
+        2,
+        "--split-load",
+        1500,
+        "--server-id",
+    )
     removal = {"type": "remove", "namespace": "split", "name": "absent"}
     with (
         run_node(log_directory / "other.log", *arguments, "other", env=environment),
