@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""TX1: after `deed repair --discard-lost`, a transaction across namespaces is applied in one only.
+"""TX1: after `deed repair --divide-transactions`, a transaction is applied in one namespace only.
 
 The transaction removes a part of "source", and puts a new one into "target", whose segments of it
-are lost. The repair lists both namespaces. The control loses the segment of an unrelated publish.
+are lost. The repair lists both namespaces, and copies the removed part into `.deed-lost`.
+The control loses the segment of an unrelated publish.
 """
 
 import time
@@ -44,10 +45,13 @@ with OperatorDeployment() as deployment:
     kill_node(target)
     for key in publish_keys if IS_CONTROL else transaction_keys:
         deployment.send_store_request("DELETE", key)
-    exit_code, report = deployment.run_json("repair", "--discard-lost", "--timeout", "3")
+    exit_code, report = deployment.run_json(
+        "repair", "--discard-lost", "--divide-transactions", "--timeout", "3"
+    )
     require(exit_code == 0 and report["losses"], f"the repair gave {report}")
     node = deployment.start_node("reader")
     has_old, has_new = "old" in list_parts(node, "source"), "new" in list_parts(node, "target")
+    require(len(list_parts(node, ".deed-lost")) == (not IS_CONTROL), "the copies are wrong")
 
 report_findings(
     [f"the old part exists: {has_old}; the new part exists: {has_new}"]
