@@ -10,4 +10,4 @@
 
 **Cost.** Such a drop is `unresolved` until its home has a leader of 0.4. So a backup by 0.4 cannot replace a namespace that 0.3.0 leads in the destination.
 
-**Test.** `OperationEncodingTest.AConditionalDropHasATypeThatOlderLeadersReject`, and `tests/reproductions/older_leader_ignores_owner_condition.py` with the programs of 0.3.0.
+**Test.** `OperationEncodingTest.AConditionalDropHasATypeThatOlderLeadersReject`. Its script was deleted with format 4, which fences 0.3.0.
