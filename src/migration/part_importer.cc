@@ -109,12 +109,13 @@ Task<Result<bool>> PartImporter::IsUpToDate(const PlainPart& part, const Part& s
     co_return true;
   }
   DEED_CO_ASSIGN_OR_RETURN(const std::string difference, co_await FindDifference(part, stored));
-  if (!difference.empty() && !options_.overwrites) {
+  const bool is_equal = difference.empty();
+  if (!is_equal && !options_.overwrites) {
     co_return MakeError(StatusCode::kPreconditionFailed,
                         "the namespace has it with other content ({}); --overwrite replaces it",
                         difference);
   }
-  co_return difference.empty();
+  co_return is_equal;
 }
 
 // The id is not derived: a part that was dropped after an import must be imported anew, whereas a
