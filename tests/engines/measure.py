@@ -19,7 +19,7 @@ from pathlib import Path
 from clickhouse import ClickHouse, format_disk_setting
 from engine_tools import CLIENT_PYTHON, SCRIPT_DIRECTORY, run_program
 from gateway_client import MIB, get_gateway_env
-from harness import Cluster, create_tar, format_path, send_request
+from harness import REPOSITORY_ROOT, Cluster, create_tar, format_path, send_request
 from signed_request import sign_request
 from table_appends import PYTHONS, run_appends
 
@@ -28,7 +28,7 @@ LATENCY_CASES = ((10 << 10, 400), (2 * MIB, 150), (64 * MIB, 25))
 # Name, rows per insert and number of inserts.
 INSERT_CASES = (("compact", 1000, 40), ("wide", 300_000, 20))
 # Files, row groups per file and rows per group. A row has 8 columns of 8 bytes.
-PARQUET_CASES = ((8, 8, 122_880), (8, 1, 1 << 20))
+PARQUET_CASES = ((8, 8, 122_880), (8, 1, 1 << 20), (48, 2, 20_000))
 DOLLARS_PER_MILLION = {"PUT": 5, "LIST": 5, "GET": 0.4, "HEAD": 0.4}
 
 
@@ -136,14 +136,19 @@ def measure_appends():
 
 
 def measure_parquet(run_count="3"):
-    """Each run through the gateway uses another node, whose cache is empty."""
-    job = (CLIENT_PYTHON, SCRIPT_DIRECTORY / "parquet_scan_job.py")
+    """Each run through a node uses another node, whose cache is empty."""
+    search_path = f"PYTHONPATH={REPOSITORY_ROOT / 'clients/python'}"
+    job = ("env", search_path, CLIENT_PYTHON, SCRIPT_DIRECTORY / "parquet_scan_job.py")
     for shape in PARQUET_CASES:
-        with start_cluster(int(run_count), "s3") as cluster:
+        with start_cluster(2 * int(run_count), "s3") as cluster:
             for env in (cluster.env, get_gateway_env(cluster, cluster.nodes[0])):
                 run_program(env, *job, "write", "deed", *shape)
-            for node in cluster.nodes:
-                envs = {"direct": cluster.env, "gateway": get_gateway_env(cluster, node)}
+            for gateway, node in zip(cluster.nodes[::2], cluster.nodes[1::2], strict=True):
+                envs = {
+                    "direct": cluster.env,
+                    "gateway": get_gateway_env(cluster, gateway),
+                    "dataset": cluster.env | {"DATASET_NODE_URL": node.url},
+                }
                 for route, env in envs.items():
                     initial_count = cluster.get_store_statistics()["requests"]["GET"]
                     output = run_program(env, *job, "scan", "deed", *shape).stdout

@@ -1,13 +1,18 @@
 """Writes a Parquet dataset, or scans three of its columns twice and prints both durations.
 
 Usage: parquet_scan_job.py write|scan BUCKET FILE_COUNT ROW_GROUP_COUNT ROWS_PER_GROUP
+
+If DATASET_NODE_URL is set, the scan uses the Python client instead of S3.
 """
 
+import contextlib
 import os
 import sys
 import time
 
 import pyarrow as pa
+from deedstore import Client
+from deedstore.arrow import open_dataset
 from pyarrow import compute, dataset, fs, parquet
 
 COLUMN_COUNT = 8
@@ -37,11 +42,18 @@ def write_dataset():
         parquet.write_table(pa.table(columns), path, row_group_size=rows_per_group, **options)
 
 
+def open_files():
+    if node_url := os.environ.get("DATASET_NODE_URL"):
+        return open_dataset(Client(node_url), bucket, "data", prefix="scan/")
+    files = dataset.dataset(f"{bucket}/scan", filesystem=filesystem, format="parquet")
+    return contextlib.nullcontext(files)
+
+
 def scan_dataset():
     for _ in range(2):
         start_s = time.perf_counter()
-        files = dataset.dataset(f"{bucket}/scan", filesystem=filesystem, format="parquet")
-        table = files.to_table(columns=SCANNED_COLUMNS)
+        with open_files() as files:
+            table = files.to_table(columns=SCANNED_COLUMNS)
         print(time.perf_counter() - start_s)
         assert table.num_rows == file_count * row_count
         assert table["c3"][:row_count] == pa.chunked_array([create_column(0, 3)])

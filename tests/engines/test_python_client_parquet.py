@@ -3,8 +3,10 @@
 import subprocess
 
 from documents import create_python_manual_script
-from engine_tools import CLIENT_PYTHON, PROGRAM_TIMEOUT_S
+from engine_tools import CLIENT_PYTHON, PROGRAM_TIMEOUT_S, SCRIPT_DIRECTORY
 from harness import REPOSITORY_ROOT, create_environment
+
+CLIENT_ENVIRONMENT = create_environment({"PYTHONPATH": str(REPOSITORY_ROOT / "clients/python")})
 
 # Continues the manual's script with many row groups, which are replaced while the file is open.
 LARGE_FILE_SCRIPT = """
@@ -28,7 +30,17 @@ def test_manual_and_a_replaced_file(start_cluster):
     cluster = start_cluster(2, "--in-memory", "--chunk-size", "1MiB")
     subprocess.run(
         [CLIENT_PYTHON, "-c", create_python_manual_script(cluster) + LARGE_FILE_SCRIPT],
-        env=create_environment({"PYTHONPATH": str(REPOSITORY_ROOT / "clients/python")}),
+        env=CLIENT_ENVIRONMENT,
+        timeout=PROGRAM_TIMEOUT_S,
+        check=True,
+    )
+
+
+def test_dataset(start_cluster):
+    cluster = start_cluster(1, "--in-memory", "--gc-retention", "0", "--gc-interval", "0.2")
+    subprocess.run(
+        [CLIENT_PYTHON, SCRIPT_DIRECTORY / "dataset_checks.py", cluster.nodes[0].url],
+        env=CLIENT_ENVIRONMENT,
         timeout=PROGRAM_TIMEOUT_S,
         check=True,
     )

@@ -1,0 +1,124 @@
+"""Checks `deedstore.arrow` in the Python environment that has pyarrow.
+
+Usage: dataset_checks.py NODE_URL
+"""
+
+import subprocess
+import sys
+import unittest
+
+import pyarrow as pa
+from deedstore import Client, Committed, Drop, NotFoundError, UnavailableError
+from deedstore.arrow import open_dataset
+from pyarrow import compute, parquet
+
+UNFINISHED_SCAN_SCRIPT = """
+import sys
+from deedstore import Client
+from deedstore.arrow import open_dataset
+with open_dataset(Client(sys.argv[1]), sys.argv[2]) as dataset:
+    batches = dataset.to_batches()
+    next(batches)
+"""
+
+
+class CountingClient(Client):
+    def __init__(self, url):
+        super().__init__(url)
+        self.reply_sizes = []
+        self.is_failing = False
+
+    def read_ranges(self, reads):
+        if self.is_failing:
+            raise UnavailableError("unavailable", "injected")
+        contents = super().read_ranges(reads)
+        self.reply_sizes.append(sum(len(content) for ranges in contents for content in ranges))
+        return contents
+
+
+def create_table(first_id, row_count, column_count):
+    columns = {f"c{index}": compute.random(row_count) for index in range(column_count)}
+    return pa.table({"id": pa.array(range(first_id, first_id + row_count), pa.int64())} | columns)
+
+
+class DatasetTest(unittest.TestCase):
+    def setUp(self):
+        self.client = self.enterContext(CountingClient(sys.argv[1]))
+        self.namespace = self.id()
+
+    def publish_files(self, name, files):
+        assert isinstance(self.client.publish(self.namespace, name, files), Committed)
+
+    def publish_tables(self, tables, **options):
+        """Returns their concatenation."""
+        for index, table in enumerate(tables):
+            sink = pa.BufferOutputStream()
+            parquet.write_table(table, sink, **options)
+            self.publish_files(f"{index:04}", {"data.parquet": memoryview(sink.getvalue())})
+        return pa.concat_tables(tables)
+
+    def test_scan_reads_only_its_columns_in_few_requests(self):
+        tables = [create_table(index * 40_000, 40_000, 8) for index in range(20)]
+        expected = self.publish_tables(tables, row_group_size=5000, write_page_index=True)
+        with open_dataset(self.client, self.namespace) as dataset:
+            assert dataset.to_table(columns=["c3"]).equals(expected.select(["c3"]))
+            assert len(self.client.reply_sizes) < 10
+            assert sum(self.client.reply_sizes) < expected.nbytes / 4
+            assert dataset.to_table().equals(expected)
+            row_filter = compute.field("id") == 500_001
+            assert dataset.to_table(filter=row_filter).equals(expected.slice(500_001, 1))
+
+    def test_small_and_empty_parts_span_several_groups(self):
+        expected = self.publish_tables([create_table(index, index % 3, 1) for index in range(600)])
+        with open_dataset(self.client, self.namespace) as dataset:
+            assert dataset.to_table().equals(expected)
+        with open_dataset(self.client, self.namespace, prefix="000") as dataset:
+            assert dataset.count_rows() == 9
+
+    def test_column_chunk_exceeds_a_batch(self):
+        expected = self.publish_tables([create_table(0, 1_000_000, 2)])
+        with open_dataset(self.client, self.namespace) as dataset:
+            assert dataset.to_table().equals(expected)
+
+    def test_footer_exceeds_the_first_read(self):
+        expected = self.publish_tables([create_table(0, 2000, 100)], row_group_size=100)
+        with open_dataset(self.client, self.namespace) as dataset:
+            assert dataset.to_table().equals(expected)
+
+    def test_all_scans_show_one_instant(self):
+        expected = self.publish_tables([create_table(0, 50_000, 1)] * 2)
+        with open_dataset(self.client, self.namespace, schema=expected.schema) as dataset:
+            (view,) = self.client.list_views(self.namespace).views
+            assert isinstance(self.client.commit([Drop(self.namespace, permanent=True)]), Committed)
+            assert dataset.to_table().equals(expected)
+            with open_dataset(self.client, self.namespace, revision=view.revision) as earlier:
+                assert earlier.to_table().equals(expected)
+        assert not self.client.list_views(self.namespace).views
+        self.assertRaisesRegex(ValueError, "after the end", dataset.to_table)
+        with open_dataset(self.client, self.namespace) as dataset:
+            assert dataset.to_table().num_rows == 0
+
+    def test_unreadable_part_fails_the_scan(self):
+        schema = self.publish_tables([create_table(0, 1, 1)]).schema
+        self.publish_files("other", {"other": b""})
+        self.publish_files("text", {"data.parquet": b"text" * 50_000})
+        for name, error_type in (("other", NotFoundError), ("text", pa.ArrowInvalid)):
+            with open_dataset(self.client, self.namespace, prefix=name, schema=schema) as dataset:
+                self.assertRaisesRegex(error_type, name, dataset.to_table)
+
+    def test_scan_succeeds_after_an_outage(self):
+        expected = self.publish_tables([create_table(0, 50_000, 1)])
+        with open_dataset(self.client, self.namespace) as dataset:
+            self.client.is_failing = True
+            self.assertRaisesRegex(Exception, "injected", dataset.to_table)
+            self.client.is_failing = False
+            assert dataset.to_table().equals(expected)
+
+    def test_process_exits_during_a_scan(self):
+        self.publish_tables([create_table(0, 40_000, 8)] * 20, row_group_size=5000)
+        command = [sys.executable, "-c", UNFINISHED_SCAN_SCRIPT, sys.argv[1], self.namespace]
+        for _ in range(3):
+            subprocess.run(command, timeout=120, check=True)
+
+
+unittest.main(argv=sys.argv[:1])
