@@ -32,10 +32,36 @@ A first draft had only the writer raise the mirror. That missed a log that is se
 The age limit must hold across both buckets of the quorum: one may be checked before the fence, and the other written after the deletion.
 
 The fallback to the standard bucket cannot be safe for a restored process. Its earlier run's segment may exist only in the two unreachable
-buckets. `REACH_RESTORE_WITH_FALLBACK_FAILS` shows the trace. The fallback stays, and waits 2 s so that stale connections alone rarely start it.
+buckets. `MUTANT_RESTORE_WRITER_FALLS_BACK` shows the trace. The fallback is [off by default](#a-safe-default-for-restored-processes), and waits 2 s so that stale connections alone rarely start it.
 
 At first any decided request ended the fallback, including a slot check that found the writer's own copy in the one remaining bucket. Each later segment
 then waited 2 s again: p50 was 1,832 ms in `double_zonal_outage` on three nodes. Now only two answers end it, and p50 / p99 is 98 / 206 ms.
+
+## A safe default for restored processes
+
+No protocol answers after two zonal buckets, keeps publishing without two, and is safe for a restored process. One of the three must go.
+The figures are publish p50 / p99 in ms, the worst of seeds 1 to 3 of `deed-load-sim SCENARIO --nodes 3 --rate-per-node 400 --warmup 5 --duration 12`.
+
+| Design | Model | `zonal` | `zonal_outage` | Two buckets down for 10 s |
+|---|---|---|---|---|
+| The fallback of 0.4.0 | Unsafe | As the last row | As the last row | Publishes continue after 2 s. |
+| Intersecting quorums: all three buckets, or one and the standard bucket | Safe only with other readers (4,016 states) | 23 / 41 | 119 / 232 | Publishes continue. The longest took 2.8 s in the prototype. |
+| **No fallback** | Safe (3.9 million states) | 20 / 35 | 22 / 40 | Publishes wait. The longest took 16 s. |
+
+The intersecting quorums are in `bench/alternatives/`: `intersecting_quorums.pml` is their model, and `intersecting-quorums.patch` their writer.
+They miss the p99 of 40 ms with no fault, and by a factor of six in the loss of one zone, which is the fault that three buckets are for. They also need a second
+rule for reading slots. `REACH_RESTORE_WITH_INTERSECTING_QUORUMS_FAILS` shows that two copies must then not count, but in the stored logs they must.
+What they gain is small: with two buckets down, takeovers, rounds and reads of zonal segments wait in every design, and a failure of all three stops them too.
+
+A variant would record a failed bucket in the head, and then need only the other two. By argument, it has the p99 of the last row after that write, but keeps
+the 41 ms and the second rule. It was not built.
+
+So the default is no fallback (S96). The fallback remains as `zonal-fallback`, since it is safe wherever no process is restored, and the readers need its
+slots anyway. Without it, three more things were needed:
+
+- A write that a bucket had failed for good, as with a denied session, had left the slot to the fallback. It is now repeated until two buckets vote.
+- The same held for a segment that the buckets reject as too large. The log now ends, and the next one has smaller segments.
+- Peers would fence the waiting leader after 10 s, although no seal can succeed. They now wait too, so the return of a bucket causes no takeover.
 
 ## Disputed slots
 

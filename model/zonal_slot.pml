@@ -10,10 +10,12 @@
  *   - Everyone who reports the slot's content reports the same, also after it was collected.
  *   - A read finds the slot empty only if nobody had reported its content when the read began.
  *   - A reported content survives the loss of any one zonal bucket.
- * Scenarios: in FALLBACK the writer may also use the standard bucket. In RESTORE its memory is restored
- * from a snapshot, and its second life gives the slot another segment. The rules do not cover both
- * together, which REACH_RESTORE_WITH_FALLBACK_FAILS shows. REACH_RESTORE_WITH_GUARDED_FALLBACK_FAILS
- * shows that no use of the head and of the third bucket changes that.
+ * Scenarios: in FALLBACK the writer may also use the standard bucket, as with `zonal-fallback` and in
+ * the logs of 0.4.0. In RESTORE it does not (S96). Its memory is restored from a snapshot, and its
+ * second life gives the slot another segment. The rules do not cover both together, which
+ * MUTANT_RESTORE_WRITER_FALLS_BACK shows. REACH_RESTORE_WITH_GUARDED_FALLBACK_FAILS shows that no use
+ * of the head and of the third bucket changes that. REACH_RESTORE_WITH_INTERSECTING_QUORUMS_FAILS shows
+ * that the readers of S50 remain unsafe even if the writer otherwise needs all three buckets.
  * Abstractions: a request and the check of the bucket's identity are one step, since a bucket does not
  * lose its objects and return within the age limit of a check. A deletion ends the validity of the
  * writer's checks if the mirror has changed since, by the same limit. Each check precedes its write,
@@ -47,6 +49,8 @@ byte reported_value;  /* Only the assertions and the collector's precondition re
 
 #ifdef MUTANT_WRITER_ACCEPTS_ONE_COPY
 #define WRITE_QUORUM 1
+#elif defined(REACH_RESTORE_WITH_INTERSECTING_QUORUMS_FAILS)
+#define WRITE_QUORUM 3
 #else
 #define WRITE_QUORUM 2
 #endif
@@ -114,11 +118,12 @@ active proctype run_writer_and_collector() {
                 assert(life == FIRST);
 #endif
                 report_value(life) }
-#if defined(SCENARIO_FALLBACK) || defined(REACH_RESTORE_WITH_FALLBACK_FAILS)
+#if defined(SCENARIO_FALLBACK) || defined(MUTANT_RESTORE_WRITER_FALLS_BACK)
     :: d_step { standard == EMPTY -> standard = life }
     :: d_step { standard == life && !is_head_foreign -> report_value(life) }
 #endif
-#ifdef REACH_RESTORE_WITH_GUARDED_FALLBACK_FAILS
+#if defined(REACH_RESTORE_WITH_GUARDED_FALLBACK_FAILS) || \
+    defined(REACH_RESTORE_WITH_INTERSECTING_QUORUMS_FAILS)
     /* Only the second life falls back, in one step, and only if all that it can reach is its own. */
     :: d_step { life == SECOND && standard == EMPTY && zonal[2] == life && !is_mirror_foreign[2] &&
                 !is_head_foreign && !is_seal_sent -> standard = life; report_value(life) }

@@ -22,7 +22,8 @@ using enum StoreMethod;
 constexpr int kSlotCount = 24;
 constexpr int kStepsPerSlot = 8;
 constexpr Duration kStepTimeout = 500ms;
-constexpr Duration kNoFallback = std::chrono::hours(1);
+// S96: a restored writer is safe by default, although two buckets fail for longer than the delay.
+const ZonalLog::Fallback kDefaultFallback{NodeOptions().allows_zonal_fallback, kStepTimeout / 5};
 
 class SlotScenario {
  public:
@@ -47,8 +48,8 @@ class SlotScenario {
     content_.reset();
     is_collected_ = false;
     cluster_.zonal_buckets().SetFaults({});
-    ZonalLog first_life(store_.standard(), **store_.GetSet(1), log, kNoFallback);
-    ZonalLog second_life(store_.standard(), **store_.GetSet(1), log, kNoFallback);
+    ZonalLog first_life(store_.standard(), **store_.GetSet(1), log, kDefaultFallback);
+    ZonalLog second_life(store_.standard(), **store_.GetSet(1), log, kDefaultFallback);
     co_await Sleep(runtime_, 200ms);
     co_await RunStep(WriteSegment(first_life, "first"));
     const bool is_acknowledged = content_.has_value();
@@ -84,12 +85,13 @@ class SlotScenario {
     co_return result;
   }
 
-  // The head of the scenario is foreign once the slot is collectable, so kUnchecked is no success.
+  // kUnchecked needs an own head, and that of the scenario is foreign once the slot is collectable.
   Task<bool> WriteSegment(ZonalLog& life, std::string content) {
     const AttemptId id{{static_cast<uint8_t>(content.size())}};
     const auto outcome = co_await life.WriteSegment(
         Attempt::Create(slot_.ToKey(), {ObjectKind::kSegment, content}, id));
-    if (outcome == ZonalLog::WriteOutcome::kChecked) {
+    if (outcome == ZonalLog::WriteOutcome::kChecked ||
+        (outcome == ZonalLog::WriteOutcome::kUnchecked && !is_collected_)) {
       RecordContent("a writer", content);
     }
     co_return true;

@@ -1,6 +1,6 @@
 # A restored process is unsafe if its zonal log falls back to the standard bucket
 
-**Found by** the Spin model of zonal slots, before 0.3.0. It is not fixed.
+**Found by** the Spin model of zonal slots, before 0.3.0. It is fixed in 0.5.0.
 
 **Symptom.** A server's memory is restored from a snapshot. Its earlier run has acknowledged a segment in two zonal buckets, which
 the restored run cannot reach. After 2 s it writes another segment for that slot to the standard bucket, and acknowledges that too.
@@ -21,7 +21,9 @@ which sends the same segment to both, and for a sealer, which asks both. Two run
 No protocol keeps both promises. A publish is answered once two zonal buckets hold it, so the earlier run may leave no trace
 elsewhere. A leader that cannot reach those two must still publish. It sees the same replies whether or not it was restored.
 
-The fallback stays. Two unreachable buckets are an ordinary fault that every zonal pool must survive, whereas only an operator
-can restore a process, and the manual forbids that for servers with zonal logs.
+Versions 0.3 and 0.4 kept the fallback, and their manual forbade restoring such servers. That put availability above a commit.
 
-**Test.** `RestoredZonalWriterTest.KnownBugFallbackHidesTheSegmentOfItsFirstLife` in `tests/node/zonal_test.cc` is expected to fail.
+**Fix.** The fallback is off unless `zonal-fallback` is set (S96). [zonal-logs.md](../zonal-logs.md#a-safe-default-for-restored-processes) compares the designs.
+
+**Tests.** `WaitsForTheBucketsThatHoldTheSegmentOfItsFirstLife` and `LeaderWaitsWhileTwoBucketsAreDownAndKeepsItsLog` in `tests/node/zonal_test.cc`.
+`sim/zonal_slot_scenario.cc` uses the default, and each of five seeds caught the mutant.

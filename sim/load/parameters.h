@@ -63,6 +63,7 @@ struct Parameters {
   ShardingTuning sharding;
   StoreModelOptions store{.latency = kS3Latency};
   bool has_zonal_logs = false;
+  bool allows_zonal_fallback = false;
   int zonal_flush_wait_ms = static_cast<int>(LogOptions().zonal_flush_wait / 1ms);
   CollectorOptions collector;
   PoolSettings pool_settings;

@@ -61,6 +61,7 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
   node.max_shard_count = arguments.settings.max_shard_count;
   node.split_load = arguments.settings.split_load;
   node.join_delay = arguments.settings.join_delay;
+  node.allows_zonal_fallback = arguments.settings.allows_zonal_fallback;
   node.pool_settings = arguments.settings.pool;
   node.collector = arguments.settings.collector;
   // The node's threads inherit the blocked signals, while this one lets them interrupt a slow open.

@@ -47,6 +47,10 @@ void NodeSettings::AddOptions(CLI::App& command) {
           ->capture_default_str(),
       AddSecondsOption(command, "--join-delay", join_delay,
                        "Time for which a split namespace must be quiet before it is joined"),
+      command.add_flag_callback(
+          "--zonal-fallback", [this] { allows_zonal_fallback = true; },
+          "Serve while two zonal buckets are unreachable; unsafe if the process is restored from a "
+          "memory snapshot"),
       AddSecondsOption(command, "--shutdown-delay", shutdown_delay,
                        "Time after SIGTERM in which only /healthz answers 503"),
       command

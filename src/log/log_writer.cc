@@ -28,8 +28,9 @@ std::unique_ptr<ZonalLog> OpenZonalLog(PoolAccess& pool, LogId log, const LogOpt
   ZonalStore* const store = GetZonalStore(pool);
   return number == 0 || store == nullptr
              ? nullptr
-             : std::make_unique<ZonalLog>(store->standard(), **store->GetSet(number), log,
-                                          options.zonal_fallback_delay);
+             : std::make_unique<ZonalLog>(
+                   store->standard(), **store->GetSet(number), log,
+                   ZonalLog::Fallback{options.allows_zonal_fallback, options.zonal_fallback_delay});
 }
 
 }  // namespace

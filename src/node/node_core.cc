@@ -67,6 +67,11 @@ size_t CountRetainedParts(const PartTable& parts) {
                        parts.map().lower_bound(GetFirstVisibleName("")));
 }
 
+NodeTuning ApplyOptionsToTuning(const NodeOptions& options, NodeTuning tuning) {
+  tuning.leader.log.allows_zonal_fallback = options.allows_zonal_fallback;
+  return tuning;
+}
+
 Status ValidateNamespace(const std::string& name) {
   return ValidateName("namespace", name, kMaxNamespaceBytes);
 }
@@ -96,7 +101,8 @@ Task<LogId> FindOldLog(NodeComponents& node, TimePoint deadline, std::string add
 
 NodeCore::NodeCore(PoolAccess& pool, PeerTransport* transport, pb::Pool settings,
                    const NodeOptions& options, NodeTuning tuning)
-    : components_(new NodeComponents{pool, transport, std::move(settings), options, tuning}) {
+    : components_(new NodeComponents{pool, transport, std::move(settings), options,
+                                     ApplyOptionsToTuning(options, tuning)}) {
   components_->peer_service.SetFollowHandler(
       [this](const pb::Request& request, TimePoint deadline) {
         return request.has_follow() ? components_->streams.ServeFollow(request, deadline)

@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "format/keys.h"
 #include "runtime/combinators.h"
+#include "zonal/zonal_store.h"
 
 namespace deed {
 namespace {
@@ -104,6 +105,12 @@ Task<Result<bool>> LogRecovery::ObserveStalledWriter(TimePoint deadline) {
   co_await Sleep(runtime_, dependencies_.tuning.release_timeout / 8);
   const TimePoint start_time = runtime_.GetTime();
   DEED_CO_RETURN_IF_ERROR(co_await dependencies_.store_check.Write(deadline));
+  // Without two zonal buckets, no seal succeeds, and a fence would only delay the writer's return.
+  if (ZonalStore* const zonal = GetZonalStore(pool_);
+      zonal != nullptr && !co_await zonal->HasQuorum(GetZonalSetNumber(log_), deadline)) {
+    detector_.reset();
+    co_return false;
+  }
   co_return detector_->Observe({.start_time = start_time,
                                 .end_time = runtime_.GetTime(),
                                 .median_write_latency = pool_.control_writes.latency.median(),

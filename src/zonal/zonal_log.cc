@@ -7,6 +7,7 @@
 #include "attempt/register.h"
 #include "base/logging.h"
 #include "format/keys.h"
+#include "runtime/backoff.h"
 #include "zonal/slot_copies.h"
 
 namespace deed {
@@ -39,8 +40,8 @@ const GetReply* FindObject(const FanOut<SlotCopy>& copies) {
 
 }  // namespace
 
-ZonalLog::ZonalLog(PoolAccess& standard, BucketSet& set, LogId log, Duration fallback_delay)
-    : standard_(standard), set_(set), log_(log), fallback_delay_(fallback_delay) {
+ZonalLog::ZonalLog(PoolAccess& standard, BucketSet& set, LogId log, Fallback fallback)
+    : standard_(standard), set_(set), log_(log), fallback_(fallback) {
   for (size_t index = 0; index < kZonalBucketCount; ++index) {
     mirror_creations_.Join(index, [&] { return CreateMirror(index); });
   }
@@ -48,15 +49,41 @@ ZonalLog::ZonalLog(PoolAccess& standard, BucketSet& set, LogId log, Duration fal
 
 template <typename T, typename Predicate>
 Task<bool> ZonalLog::WaitBeforeFallback(FanOut<T>& results, Predicate is_decided) {
-  if (!is_in_fallback_) {
-    co_await fallback_started_.RunUntilNotified(results.changed().WaitUntil(
+  if (!lacks_quorum_) {
+    co_await quorum_lost_.RunUntilNotified(results.changed().WaitUntil(
         [&] { return is_decided() || results.CountErrors() >= kZonalQuorum; },
-        runtime_.GetTime() + fallback_delay_));
+        runtime_.GetTime() + fallback_.delay));
   }
   if (!is_decided()) {
-    StartFallback();
+    RecordMissingQuorum();
   }
-  co_return is_decided();
+  if (!fallback_.is_allowed) {
+    co_await results.changed().WaitUntil([&] { return is_decided() || results.IsFinished(); });
+  }
+  co_return is_decided() || !fallback_.is_allowed;
+}
+
+// An error that a request does not repeat by itself, such as a denied session, may end too. The
+// FanOut cancels this once the other buckets have decided.
+template <typename RequestVote>
+Task<Result<bool>> ZonalLog::RepeatUntilVote(size_t index, RequestVote request_vote) {
+  Backoff backoff(runtime_, 100ms, 5s);
+  while (true) {
+    Result<bool> vote = co_await request_vote(index);
+    if (vote.ok() || fallback_.is_allowed) {
+      co_return vote;
+    }
+    if (lacks_quorum_) {
+      standard_.controller->RecordRepeatedError(vote.status());
+      // As with a standard log, the next log keeps its segments below a size that was rejected.
+      const auto rejected_bytes = set_.buckets.at(index)->pool().controller->GetRejectedBodyBytes();
+      if (rejected_bytes && GetStoreErrorKind(vote.status()) == StoreErrorKind::kBodyTooLarge) {
+        standard_.controller->RecordRejectedBody(*rejected_bytes);
+        co_return false;
+      }
+    }
+    co_await backoff.Wait();
+  }
 }
 
 Task<ZonalLog::WriteOutcome> ZonalLog::WriteSegment(Attempt attempt) {
@@ -66,7 +93,8 @@ Task<ZonalLog::WriteOutcome> ZonalLog::WriteSegment(Attempt attempt) {
   const TimePoint start_time = runtime_.GetTime();
   attempt.request.body_crc32c = ComputeCrc32c(attempt.request.body);
   Votes votes(set_, &requests_);
-  votes.StartAll([&](size_t index) { return WriteCopy(index, attempt); });
+  const auto write_copy = [this, attempt](size_t index) { return WriteCopy(index, attempt); };
+  votes.StartAll([&](size_t index) { return RepeatUntilVote(index, write_copy); });
   if (co_await WaitBeforeFallback(votes, [&] { return IsDecided(votes); })) {
     co_return co_await WaitForVotes(votes, start_time);
   }
@@ -83,7 +111,8 @@ Task<bool> ZonalLog::MirrorCheckpoint(uint64_t checkpoint_number, Epoch min_epoc
   proposed_.set_checkpoint_number(checkpoint_number);
   proposed_.set_min_epoch(min_epoch);
   Votes votes(set_, &requests_);
-  votes.StartAll([this](size_t index) { return RaiseMirror(index); });
+  const auto raise_mirror = [this](size_t index) { return RaiseMirror(index); };
+  votes.StartAll([&](size_t index) { return RepeatUntilVote(index, raise_mirror); });
   co_await WaitBeforeFallback(votes, [&] { return IsDecided(votes); });
   co_return !HasVeto(votes);
 }
@@ -99,8 +128,10 @@ Task<Result<GetReply>> ZonalLog::CheckSlot(std::string key, TimePoint deadline) 
   Result<SlotCopy> stored = SlotCopy();
   if (!co_await WaitBeforeFallback(copies, is_decided)) {
     stored = co_await ReadSlotCopy(standard_, request, deadline);
-    is_in_fallback_ = is_in_fallback_ && copies.CountValues() < kZonalQuorum;
+  } else if (!is_decided()) {
+    co_return copies.MakeQuorumError(request.key);
   }
+  lacks_quorum_ = lacks_quorum_ && copies.CountValues() < kZonalQuorum;
   if (const GetReply* object = FindObject(copies)) {
     co_return *object;
   }
@@ -227,7 +258,7 @@ Task<ZonalLog::WriteOutcome> ZonalLog::WriteStandardCopy(Attempt attempt) {
 
 Task<ZonalLog::WriteOutcome> ZonalLog::WaitForVotes(Votes& votes, TimePoint start_time) {
   co_await votes.changed().WaitUntil([&] { return IsDecided(votes); });
-  is_in_fallback_ = false;
+  lacks_quorum_ = false;
   if (HasVeto(votes)) {
     co_return WriteOutcome::kEnded;
   }
@@ -237,13 +268,13 @@ Task<ZonalLog::WriteOutcome> ZonalLog::WaitForVotes(Votes& votes, TimePoint star
                                                            : WriteOutcome::kChecked;
 }
 
-void ZonalLog::StartFallback() {
-  if (!std::exchange(is_in_fallback_, true)) {
-    fallback_started_.NotifyAll();
-    runtime_.Count<"zonal.fallbacks">();
-    GetLogger().warn(
-        "two zonal buckets do not answer; log {} uses the standard bucket until they do",
-        log_.ToString());
+void ZonalLog::RecordMissingQuorum() {
+  if (!std::exchange(lacks_quorum_, true)) {
+    quorum_lost_.NotifyAll();
+    runtime_.Count<"zonal.missing_quorums">();
+    runtime_.Count<"zonal.fallbacks">(fallback_.is_allowed ? 1 : 0);
+    GetLogger().warn("two zonal buckets do not answer; log {} {} until they do", log_.ToString(),
+                     fallback_.is_allowed ? "uses the standard bucket" : "commits nothing");
   }
 }
 

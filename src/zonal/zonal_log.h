@@ -24,9 +24,15 @@ class ZonalLog {
     kEnded,      // The log is fenced, or is continued by another run of this process.
   };
 
-  // The writer uses the standard bucket once two zonal buckets have not answered for
-  // `fallback_delay`, and then without that delay until they do.
-  ZonalLog(PoolAccess& standard, BucketSet& set, LogId log, Duration fallback_delay);
+  // If it is allowed, the writer uses the standard bucket once two zonal buckets have not answered
+  // for `delay`, and then without that delay until they do. Otherwise it waits for them, since they
+  // may hold the segments of another run of this process (S96).
+  struct Fallback {
+    bool is_allowed = false;
+    Duration delay;
+  };
+
+  ZonalLog(PoolAccess& standard, BucketSet& set, LogId log, Fallback fallback);
 
   Task<WriteOutcome> WriteSegment(Attempt attempt);
 
@@ -53,22 +59,24 @@ class ZonalLog {
   Future<Status> StartPositionUpdate(size_t index);
   Task<Status> WaitForMirroredPosition(size_t index, uint64_t sequence);
   Task<Result<bool>> WriteCopy(size_t index, Attempt attempt);
+  template <typename RequestVote>
+  Task<Result<bool>> RepeatUntilVote(size_t index, RequestVote request_vote);
   Task<WriteOutcome> WriteStandardCopy(Attempt attempt);
   Task<WriteOutcome> WaitForVotes(Votes& votes, TimePoint start_time);
 
-  // Returns false, and starts the fallback, unless `is_decided` holds in time.
+  // Returns false if the fallback is allowed and `is_decided` does not hold in time.
   template <typename T, typename Predicate>
   Task<bool> WaitBeforeFallback(FanOut<T>& results, Predicate is_decided);
-  void StartFallback();
+  void RecordMissingQuorum();
 
   PoolAccess& standard_;
   Runtime& runtime_ = standard_.runtime;
   BucketSet& set_;
   const LogId log_;
-  const Duration fallback_delay_;
+  const Fallback fallback_;
   pb::Head proposed_;
-  bool is_in_fallback_ = false;  // Only the answers of two buckets end it.
-  Condition fallback_started_;
+  bool lacks_quorum_ = false;  // Only the answers of two buckets end it.
+  Condition quorum_lost_;
   // The mirror existed while the bucket had its identity, so it now stands for that identity (S51).
   std::array<bool, kZonalBucketCount> has_mirror_{};
   std::array<uint64_t, kZonalBucketCount> mirrored_positions_{};

@@ -298,6 +298,11 @@ def create_zonal_scenario(node_count: int, duration_s: float, seed: int) -> Scen
     )
 
 
+def create_zonal_fallback_scenario(node_count: int, duration_s: float, seed: int) -> Scenario:
+    scenario = create_zonal_scenario(node_count, duration_s, seed)
+    return dataclasses.replace(scenario, node_arguments=("--zonal-fallback",))
+
+
 SCENARIOS: dict[str, Callable[[int, float, int], Scenario]] = {
     "every-fault": create_every_fault_scenario,
     "failover": create_failover_scenario,
@@ -306,4 +311,5 @@ SCENARIOS: dict[str, Callable[[int, float, int], Scenario]] = {
     "shards": create_shard_scenario,
     "store": create_store_scenario,
     "zonal": create_zonal_scenario,
+    "zonal-fallback": create_zonal_fallback_scenario,
 }

@@ -1,6 +1,4 @@
 // Logs in zonal buckets (S50-S52).
-#include <gtest/gtest-spi.h>
-
 #include "attempt/register.h"
 #include "format/keys.h"
 #include "fsck/fsck.h"
@@ -33,6 +31,13 @@ class ZonalTest : public testing::Test {
   }
   TimePoint GetDeadline() { return cluster_.runtime().GetTime() + 10min; }
   uint64_t GetCounter(const std::string& name) { return cluster_.GetCounters().at(name); }
+
+  sim::SimNode& StartNodeWithFallback(const std::string& server_id) {
+    cluster_.default_config().options.allows_zonal_fallback = true;
+    sim::SimNode& node = cluster_.StartNode(server_id);
+    cluster_.default_config().options.allows_zonal_fallback = false;
+    return node;
+  }
 
   static LogId GetLog(sim::SimNode& node) {
     return {ParseBigEndian(DecodeHex(node.core().GetStatus().log_id).value())};
@@ -135,8 +140,35 @@ TEST_F(ZonalTest, CleanupsContinueInABucketWhoseHeadWentBackwards) {
   EXPECT_THAT(GetBucket(2).objects().ListKeys(), testing::Not(testing::Contains(HasSubstr(key))));
 }
 
-TEST_F(ZonalTest, LeaderUsesTheStandardBucketWhileTwoBucketsAreDown) {
+TEST_F(ZonalTest, LeaderWaitsWhileTwoBucketsAreDownAndKeepsItsLog) {
   sim::SimNode& first = cluster_.StartNode("first");
+  sim::SimNode& second = cluster_.StartNode("second");
+  EXPECT_THAT(Publish(first, "table", "a"), IsCommitted());
+  const LogId log = GetLog(first);
+  CutOff(0);
+  CutOff(1);
+  EXPECT_EQ(Commit(second, {.mutations = {CreatePut(second, "table", "b")}, .timeout = 20s}).kind,
+            OutcomeKind::kUnresolved);
+  cluster_.zonal_buckets().SetFaults({});
+  EXPECT_THAT(Publish(second, "table", "c"), IsCommitted());
+  EXPECT_THAT(ListNames(second, "table"), ElementsAre("a", "b", "c"));
+  EXPECT_EQ(GetLog(first), log);
+  EXPECT_EQ(GetCounter("zonal.standard_segments"), 0);
+}
+
+TEST_F(ZonalTest, LeaderShrinksItsSegmentsIfTheBucketsRejectTheirSize) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    GetBucket(index).SetDefects({.max_body_bytes = 100'000});
+  }
+  const std::string content(200'000, 'x');
+  EXPECT_THAT(Publish(node, "table", "a", content), IsCommitted());
+  EXPECT_EQ(Fetch(node, "a"), content);
+}
+
+// Only the writer has the option, as if the others read a log of version 0.4.0.
+TEST_F(ZonalTest, LeaderUsesTheStandardBucketWhileTwoBucketsAreDown) {
+  sim::SimNode& first = StartNodeWithFallback("first");
   EXPECT_THAT(Publish(first, "table", "a", "zonal"), IsCommitted());
   CutOff(0);
   CutOff(1);
@@ -322,8 +354,24 @@ TEST_P(LostQuorumTest, RepairListsTheLostEndAfterACheckpointThatNoHeadNames) {
   EXPECT_THAT(ListNames(admin, "table"), ElementsAre("a"));
 }
 
-TEST_P(LostQuorumTest, RepairBesideTheLeaderKeepsItsLaterParts) {
+TEST_P(LostQuorumTest, RepairEndsTheWaitOfALeader) {
   sim::SimNode& node = cluster_.StartNode("first");
+  EXPECT_THAT(Publish(node, "table", "a", "zonal"), IsCommitted());
+  RunFor(100ms);
+  sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
+  LoseTwoBuckets(admin);
+  ForgetTwoBuckets(admin);
+  EXPECT_EQ(Publish(node, "table", "b").kind, OutcomeKind::kUnresolved);
+  const Result<RepairReport> report = Repair(admin, /*discards_lost=*/true);
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_THAT(report->remaining_problems, testing::IsEmpty());
+  RunFor(1min);
+  EXPECT_EQ(Fetch(node, "a"), "zonal");
+  EXPECT_THAT(Publish(node, "table", "c"), IsCommitted());
+}
+
+TEST_P(LostQuorumTest, RepairBesideTheLeaderKeepsItsLaterParts) {
+  sim::SimNode& node = StartNodeWithFallback("first");
   EXPECT_THAT(Publish(node, "table", "a", "zonal"), IsCommitted());
   RunFor(100ms);
   sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
@@ -445,8 +493,9 @@ class RestoredZonalWriterTest : public ZonalTest {
   sim::SimNode& node_ = cluster_.StartNode("first");
   ZonalStore& store_ = *GetZonalStore(node_.pool());
   const LogId log_ = CreateLogId(uint64_t{1} << 60, 1);
-  ZonalLog first_life_{store_.standard(), **store_.GetSet(1), log_, 2s};
-  ZonalLog second_life_{store_.standard(), **store_.GetSet(1), log_, 2s};
+  const ZonalLog::Fallback fallback_{NodeOptions().allows_zonal_fallback, 2s};
+  ZonalLog first_life_{store_.standard(), **store_.GetSet(1), log_, fallback_};
+  ZonalLog second_life_{store_.standard(), **store_.GetSet(1), log_, fallback_};
 };
 
 TEST_F(RestoredZonalWriterTest, FindsTheSegmentOfItsFirstLife) {
@@ -454,16 +503,21 @@ TEST_F(RestoredZonalWriterTest, FindsTheSegmentOfItsFirstLife) {
   EXPECT_EQ(node_.Run(second_life_.WriteSegment(CreateSegment(0, "b"))), WriteOutcome::kEnded);
 }
 
-// Expected to fail: see journal/bugs/known_8a_restored_process_with_fallback.md.
-TEST_F(RestoredZonalWriterTest, KnownBugFallbackHidesTheSegmentOfItsFirstLife) {
+TEST_F(RestoredZonalWriterTest, WaitsForTheBucketsThatHoldTheSegmentOfItsFirstLife) {
   CutOff(2, {kPut});
   EXPECT_EQ(node_.Run(first_life_.WriteSegment(CreateSegment(1, "a"))), WriteOutcome::kChecked);
   RunFor(2s);
   GetBucket(2).SetFaults({});
   CutOff(0);
   CutOff(1);
-  const WriteOutcome outcome = node_.Run(second_life_.WriteSegment(CreateSegment(1, "b")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, WriteOutcome::kEnded), "kEnded");
+  EXPECT_EQ(node_.Run(second_life_.CheckSlot(GetKey(1), cluster_.runtime().GetTime() + 5s)).code(),
+            StatusCode::kUnavailable);
+  TaskScope scope(node_.runtime());
+  const auto outcome = SpawnFuture(scope, second_life_.WriteSegment(CreateSegment(1, "b")));
+  RunFor(1min);
+  ASSERT_FALSE(outcome.IsReady());
+  GetBucket(0).SetFaults({});
+  EXPECT_EQ(node_.Run(outcome.Take()), WriteOutcome::kEnded);
 }
 
 TEST_F(RestoredZonalWriterTest, DoesNotReuseASlotBelowALaterCheckpoint) {

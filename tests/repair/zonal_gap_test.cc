@@ -14,6 +14,7 @@ class ZonalGapTest : public ::testing::Test, public RepairCluster {
  protected:
   sim::SimNode& StartWriter() {
     cluster.EnableZonalLogs();
+    GetConfig().options.allows_zonal_fallback = true;
     GetConfig().tuning.leader.adoption_checkpoint_delay = 60min;
     return cluster.StartNode("writer");
   }
