@@ -48,6 +48,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "restore_progress.pml": [["SCENARIO_UNDO"], ["SCENARIO_STATES"]],
     "repeated_segments.pml": [[]],
     "restored_writer.pml": [[]],
+    "lost_end.pml": [[]],
     "zonal_slot.pml": [["SCENARIO_FALLBACK"], ["SCENARIO_RESTORE"]],
 }
 

@@ -13,6 +13,7 @@
 
 #include "base/logging.h"
 #include "sim/backup/scenario.h"
+#include "sim/damage/lost_end_scenario.h"
 #include "sim/damage/scenario.h"
 #include "sim/gateway/gateway_simulation.h"
 #include "sim/operation_id_scenario.h"
@@ -39,10 +40,16 @@ void AddScenarioResult(const SeedResult& other, SeedResult& result) {
   }
 }
 
+SeedResult RunDamageScenarios(uint64_t seed, bool is_tracing) {
+  SeedResult result = RunDamageScenario(seed, is_tracing);
+  AddScenarioResult(RunLostEndScenario(seed, is_tracing), result);
+  return result;
+}
+
 SeedResult RunAllScenarios(uint64_t seed, bool is_tracing) {
   SeedResult result = RunSimulation(seed, is_tracing);
   if (seed % kSeedsPerDamageScenario == 0) {
-    AddScenarioResult(RunDamageScenario(seed, is_tracing), result);
+    AddScenarioResult(RunDamageScenarios(seed, is_tracing), result);
   }
   if (seed % kSeedsPerBackupScenario == 2) {
     AddScenarioResult(RunBackupScenario(seed, is_tracing), result);
@@ -127,7 +134,7 @@ int RunProgram(int argc, char** argv) {
   app.add_flag("--trace", is_tracing, "Print every call, fault and stored change")
       ->needs(seed_option);
   app.add_flag_callback(
-      "--damage", [&] { scenario = RunDamageScenario; },
+      "--damage", [&] { scenario = RunDamageScenarios; },
       "Run only the damage scenario, for every seed");
   app.add_flag_callback(
          "--backup", [&] { scenario = RunBackupScenario; },

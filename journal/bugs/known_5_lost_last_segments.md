@@ -35,4 +35,28 @@ doubles the log's PUTs and makes each publish wait for the slower of two. It res
 both objects, as a lifecycle rule or a rollback does. So it is not built. The case needs a crash too: a running writer checks its
 recent segments, and a checkpoint follows every collector round.
 
-`LogTest.KnownBugLostLastSegmentIsTakenForTheEnd` in `tests/log/log_test.cc` is expected to fail.
+## Witnesses and the empty segment
+
+That argument overlooked the memory of the other nodes. They now keep each log's acknowledged position (S97), and an idle log gives its last record a
+successor (S98). A busy log costs no further request, and an isolated commit costs one more PUT, which it does not wait for.
+
+| Question | Decision |
+|---|---|
+| How does gossip carry a position? | Beside each version in the digest. In the member's record, each change would be news, and gossip would never slow down. |
+| How does the successor learn the last reply? | The caller puts it into its request to replace the leader. Gossip takes seconds. |
+| How does a repair in another process find the loss? | The witness stores the position in the head, but only after a load has ended below it. |
+| Which replies count? | Not a ping, and not `UNVERIFIED`. A node of a copied pool calls the original, whose log has the same id and more segments. |
+| Which position does a load need? | The one heard before its walk. A later one gives a false `corrupt`: `MUTANT_LATER_POSITION_COUNTS` in `model/lost_end.pml`. |
+| When is the empty segment due? | 1 s after the last record became durable. Counting from its send, as at first, added a write after each slow one. |
+
+A witness that arrives after the collector has folded the seal found another bug. The repair then retires the log at a later slot than the cut has, and every
+round failed with "the head does not match the seal". The collector now accepts such a head.
+
+The empty segment also changed the random stream of `ReadAheadDoesNotOutgrowASlowLink`, which then timed out at 60 KB/s. A walk had kept 16 reads in flight however
+slow they were, and now keeps 8.
+
+What remains is the first case above: the store loses the empty segment too, or the writer crashes before it, and neither the nodes that load the log nor the one that retires it
+have heard of the records. A witness that arrives after the takeover only gets the loss reported; the successor has answered without those records meanwhile.
+
+**Tests.** `LostEndTest` in `tests/repair/lost_end_test.cc`, and `sim/damage/lost_end_scenario.cc`. Of its first ten seeds, 8, 8 and 1 caught the mutants `witness_ignored`,
+`witnessed_position_not_stored` and `idle_log_writes_nothing`. Of 40 ordinary seeds, 8 caught `unproven_position_sent`.

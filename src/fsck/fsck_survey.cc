@@ -149,6 +149,7 @@ class Surveyor {
     if (log.IsRetired()) {
       co_return Status();
     }
+    log.min_end_position = std::max(log.min_end_position, log.head.durable_position());  // S97
     if (!log.is_registered) {
       ReportUnregisteredLog(id, log, registration.ok());
     }

@@ -151,7 +151,8 @@ Task<Result<pb::Head>> RetireHead(PoolAccess& pool, LogId log, const pb::LogCut:
   if (head.value.state() == pb::Head::FENCED && !preservation.ok()) {
     co_return RequireExistence(preservation, "a segment of log " + log.ToString());
   }
-  if (head.value.state() != pb::Head::RETIRED || head.value.floor() != seal_position) {
+  // A repair retires a log at a later slot if the folded seal has replaced a lost segment.
+  if (head.value.state() != pb::Head::RETIRED || head.value.floor() < seal_position) {
     co_return MakeError(StatusCode::kCorrupt, "{}: the head does not match the seal in slot {}",
                         GetHeadKey(log), seal_position);
   }
@@ -164,6 +165,11 @@ Task<Result<pb::Head>> RetireHead(PoolAccess& pool, LogId log, const pb::LogCut:
 Task<Status> RetireLog(ActorContext& actor, const pb::LogCut& cut, TimePoint deadline) {
   DEED_CHECK(cut.has_sealed());
   const LogId log{cut.log_id()};
+  // S97: gossip may bring a position after the seal was folded. The refresh reports that loss.
+  if (actor.pool.guard->GetAcknowledgedPosition(log) > cut.sealed().seal_position()) {
+    LogTail tail(actor.pool, log);
+    DEED_CO_RETURN_IF_ERROR((co_await tail.Refresh(deadline)).status());
+  }
   DEED_CO_ASSIGN_OR_RETURN(const pb::Head head,
                            co_await RetireHead(actor.pool, log, cut.sealed(), deadline));
   actor.retired_logs[log] = GetSealSlots(head);

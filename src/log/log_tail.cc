@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "attempt/listing.h"
@@ -27,9 +28,10 @@ constexpr Duration kLagCheckInterval = 30s;
 // The read-ahead of a walk grows by kWindowGrowth slots for each segment that it finds.
 constexpr size_t kFirstWalkWindow = 16;
 constexpr size_t kLaterWalkWindow = 2;
+constexpr size_t kSlowWalkWindow = 8;
 constexpr size_t kWindowGrowth = 3;
 constexpr size_t kMaxWindow = 64;
-// After a read that took this long, it returns to its initial size. More reads would only wait for
+// After a read that took this long, it is at most kSlowWalkWindow. More reads would only wait for
 // the link, and be hedged or time out before their first byte.
 constexpr Duration kSlowReadDuration = 5s;
 // A walk waits for this many of its reads beyond the end. A listing or a mirror shows a longer gap.
@@ -99,6 +101,12 @@ Task<Result<std::shared_ptr<const LogView>>> LogTail::Seal(TimePoint deadline) {
   co_return view_;
 }
 
+bool LogTail::HasFinalView() const {
+  return view_ != nullptr && view_->is_sealed &&
+         (view_->head.state() == pb::Head::RETIRED ||
+          view_->end_position >= pool_.guard->GetAcknowledgedPosition(log_));
+}
+
 Task<Status> LogTail::CreateSeal() {
   if (view_ && view_->is_sealed) {
     co_return Status();
@@ -155,6 +163,9 @@ Task<Status> LogTail::ReadView(TimePoint deadline) {
   } else {
     cut.Set(pb::LogCut());
   }
+  // S97. A position that this node hears later may be ahead of the walk.
+  const uint64_t witnessed_position = pool_.guard->GetAcknowledgedPosition(log_);
+  reported_position_ = std::max(reported_position_, witnessed_position);
   DEED_CO_RETURN_IF_ERROR((co_await GetCheckpoint(deadline)).status());
   const Future<Result<std::set<uint64_t>>> listing = SpawnFuture(scope, ListLastSlots());
   std::optional<Future<Status>> mirror_inspection;
@@ -190,13 +201,15 @@ Task<Status> LogTail::ReadView(TimePoint deadline) {
     co_await listing.Wait(kNoDeadline);
     DEED_CO_RETURN_IF_ERROR(listing.Get().status());
     DEED_CO_RETURN_IF_ERROR(co_await InspectListedSlots(*listing.Get(), deadline));
-    reported_position_ = std::max(reported_position_, cut.Get()->sealed().seal_position());
+    reported_position_ = std::max(
+        {reported_position_, head_.durable_position(), cut.Get()->sealed().seal_position()});
     if (end_position < head_.floor()) {
       pool_.runtime.Count<"log.walks_below_floor">();
       if (pool_.runtime.GetTime() >= lag_check_time) {
         co_return MakeLagError(log_);
       }
     } else if (end_position < required_position && head_.state() != pb::Head::RETIRED) {
+      co_await StoreWitnessedPosition(witnessed_position);
       co_return MakeLostSegmentError(log_, end_position);
     } else if (end_position >= reported_position_) {
       break;
@@ -204,6 +217,22 @@ Task<Status> LogTail::ReadView(TimePoint deadline) {
   }
   PublishView();
   co_return Status();
+}
+
+// S97: this node may be the only one that knows of the loss, and a repair reads only the store. The
+// next refresh repeats a write that fails.
+Task<> LogTail::StoreWitnessedPosition(uint64_t position) {
+  if (position <= std::max(GetEndPosition(), head_.durable_position())) {
+    co_return;
+  }
+  const auto raise = [position](pb::Head& head) {
+    const bool is_lower = head.durable_position() < position;
+    head.set_durable_position(position);
+    return is_lower && head.has_writer() && head.state() != pb::Head::RETIRED;
+  };
+  pool_.runtime.Count<"log.witnessed_losses">();
+  std::ignore = co_await UpdateRegister<pb::Head>(pool_, GetHeadKey(log_), raise,
+                                                  pool_.runtime.GetTime() + kStallTimeout);
 }
 
 // Reads the head and the checkpoint that it names, and drops the segments below that.
@@ -244,9 +273,9 @@ Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadl
   // No listing shows a gap in a zonal log, so each walk reads all slots that the mirrors may lag
   // behind (S52).
   static_assert(kFirstWalkWindow > kMaxMirrorLagSlotCount);
-  const size_t initial_window =
-      view_ && GetZonalSetNumber(log_) == 0 ? kLaterWalkWindow : kFirstWalkWindow;
-  size_t window = initial_window;
+  const bool is_zonal = GetZonalSetNumber(log_) != 0;
+  size_t window = view_ && !is_zonal ? kLaterWalkWindow : kFirstWalkWindow;
+  const size_t min_window = is_zonal ? window : std::min(window, kSlowWalkWindow);
   const TimePoint start_time = pool_.runtime.GetTime();
   int64_t segment_count = 0;
   const size_t expected_bytes = std::clamp(2 * checkpoint_->mean_segment_metadata_bytes(),
@@ -296,9 +325,9 @@ Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadl
     // to the segments that have arrived in kSlowReadDuration, on average.
     const Duration elapsed_time = std::max<Duration>(pool_.runtime.GetTime() - start_time, 1ms);
     const auto max_window = static_cast<size_t>(++segment_count * kSlowReadDuration / elapsed_time);
-    window = is_slow ? initial_window
-                     : std::min(window + kWindowGrowth,
-                                std::clamp(max_window, initial_window, kMaxWindow));
+    window = is_slow
+                 ? min_window
+                 : std::min(window + kWindowGrowth, std::clamp(max_window, min_window, kMaxWindow));
   }
   co_return reads;
 }

@@ -57,6 +57,8 @@ class LogTail {
   // Fences the head, creates the seal unless one exists, and returns the final view.
   Task<Result<std::shared_ptr<const LogView>>> Seal(TimePoint deadline);
 
+  // Returns true if `view` is sealed, and no position that this node has heard contradicts it.
+  bool HasFinalView() const;
   // Returns the view of the latest refresh, or null.
   const std::shared_ptr<const LogView>& view() const { return view_; }
 
@@ -76,6 +78,7 @@ class LogTail {
   Task<Status> ReadFirstHead();
   Task<Status> ReadView(TimePoint deadline);
   Task<Status> CreateSeal();
+  Task<> StoreWitnessedPosition(uint64_t position);
   Task<Status> FollowHead(TimePoint deadline);
   Task<Result<SlotReads>> Walk(TaskScope& scope, TimePoint deadline);
   Task<bool> HasTwoVersions(const SegmentPointer& segment, const SlotReads& later_reads);

@@ -18,7 +18,7 @@ namespace {
 // its thread. So a wait with a later deadline starts its timer only within this delay.
 constexpr Duration kMaxTimerDelay = 1s;
 // A read must check every slot that may repeat the open one. So a log that has been idle this long
-// writes an empty segment, which ends the repeats.
+// writes an empty segment, which ends the repeats. It also shows the loss of its predecessor (S98).
 constexpr Duration kIdleDelay = 1s;
 // A zonal log spaces its segments for this long after a record had to wait for another's write.
 constexpr Duration kZonalPacingPeriod = 200ms;
@@ -174,6 +174,7 @@ void LogWriter::Advance() {
     zonal_->SetDurablePosition(slots_.durable_position());
   }
   for (uint64_t sequence = durable_position; sequence < slots_.durable_position(); ++sequence) {
+    last_durable_time_ = pool_.runtime.GetTime();
     unproven_bytes_ -= closed_batches_[sequence - proven_position].total_bytes;
     pool_.runtime.RecordStage<"log.segment_durable">(
         pool_.runtime.GetTime() - closed_batches_[sequence - proven_position].send_time);
@@ -182,6 +183,7 @@ void LogWriter::Advance() {
     closed_batches_.pop_front();
   }
   unanswered_ids_.erase(unanswered_ids_.begin(), unanswered_ids_.lower_bound(effective_position()));
+  pool_.guard->RecordAcknowledgedPosition(log_, effective_position());
   NotifyWaiters(effective_position());
   if (zonal_ != nullptr && slots_.HasUnconfirmedSegment()) {
     round_needed_.NotifyAll();
@@ -275,6 +277,10 @@ void LogWriter::CloseBatch() {
   close_observer_(segment.slot());
   AddCopies();
   segment.set_durable_position(slots_.durable_position());
+  stated_position_ = segment.durable_position();
+  if (!IsOpenBatchEmpty()) {
+    last_record_position_ = GetAppendedPosition();
+  }
   segment.set_payload_size(open_batch_.payload.size());
   segment.set_next_repeat_distance(ChooseRepeatDistance());
   // Concatenated protobuf messages parse as their union.
@@ -395,8 +401,7 @@ TimePoint LogWriter::GetNextSendTime() const {
     return kNoDeadline;
   }
   if (!is_flush_needed_) {
-    return slots_.GetRepeatDistance(sent_position_) > 0 ? last_send_time_ + kIdleDelay
-                                                        : kNoDeadline;
+    return GetEmptySegmentTime();
   }
   if (zonal_ != nullptr) {
     return GetNextZonalSendTime();
@@ -415,6 +420,15 @@ TimePoint LogWriter::GetNextSendTime() const {
                     : options_.max_flush_interval_fraction,
       std::max(options_.min_flush_interval_fraction, options_.flush_wait_factor / record_count));
   return last_send_time_ + std::chrono::duration_cast<Duration>(latency * fraction);
+}
+
+TimePoint LogWriter::GetEmptySegmentTime() const {
+  if (slots_.GetRepeatDistance(sent_position_) > 0) {
+    return last_send_time_ + kIdleDelay;
+  }
+  const bool needs_successor = stated_position_ < last_record_position_ &&
+                               last_record_position_ <= slots_.durable_position();
+  return needs_successor ? last_durable_time_ + kIdleDelay : kNoDeadline;
 }
 
 TimePoint LogWriter::GetNextZonalSendTime() const {

@@ -156,6 +156,7 @@ class LogWriter {
   void NotifyWaiters(uint64_t max_position);
   bool IsOpenBatchEmpty() const;
   TimePoint GetNextSendTime() const;
+  TimePoint GetEmptySegmentTime() const;
   TimePoint GetNextZonalSendTime() const;
   Task<> RunFlusher();
   Task<> StartDeferredTimers();
@@ -180,8 +181,11 @@ class LogWriter {
   size_t mean_batch_bytes_ = 0;
   int overlap_count_ = 0;
   uint64_t sent_position_ = 0;
+  uint64_t last_record_position_ = 0;  // After the last closed segment that is not empty.
+  uint64_t stated_position_ = 0;       // The durable position in the last closed segment.
   size_t unproven_bytes_ = 0;
   TimePoint last_send_time_;
+  TimePoint last_durable_time_;
   TimePoint last_overlap_time_ = TimePoint::min();  // A record arrived during a write.
   std::vector<Cord> untaken_segments_;
   size_t untaken_metadata_bytes_ = 0;

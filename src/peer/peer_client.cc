@@ -99,6 +99,14 @@ std::string PeerClient::GetStoreError(const std::string& address) {
   return GetPeer(address)->store_error;
 }
 
+pb::AcknowledgedPosition PeerClient::GetAcknowledgedPosition(const std::string& address) {
+  const LogId log = GetPeer(address)->log;
+  pb::AcknowledgedPosition result;
+  result.set_log_id(log.value);
+  result.set_position(guard_.GetAcknowledgedPosition(log));
+  return result;
+}
+
 // A firewall or a wrong address refuses too, but for longer than kExitDetectionPeriod.
 bool PeerClient::AppearsExited(const std::string& address) {
   const PeerPointer peer = GetPeer(address);
@@ -136,8 +144,11 @@ Task<Result<pb::Reply>> PeerClient::SendVerified(PeerPointer peer, PeerRequest& 
     Result<pb::Reply> reply = co_await Send(
         peer, is_greeting ? EncodeGreeting(request.message.caller()) : EncodePeerRequest(request),
         deadline);
-    if (!reply.ok() || reply->code() == pb::Reply::FAILED ||
-        (!is_greeting && reply->code() != pb::Reply::UNVERIFIED)) {
+    if (!reply.ok() || reply->code() == pb::Reply::FAILED) {
+      co_return reply;
+    }
+    if (!is_greeting && reply->code() != pb::Reply::UNVERIFIED) {
+      RecordPosition(*peer, request.message, *reply);
       co_return reply;
     }
     if (has_verified) {
@@ -197,6 +208,17 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   peer->is_stalled = reply.is_stalled();
   peer->store_error = reply.store_error();
   co_return reply;
+}
+
+// A copy of the pool has the same log with fewer segments, and any process answers a ping. So a
+// position counts only if its sender has found this process in its own pool (S25).
+void PeerClient::RecordPosition(Peer& peer, const pb::Request& request, const pb::Reply& reply) {
+  const bool is_ping =
+      request.namespace_name().empty() && request.body_case() == pb::Request::BODY_NOT_SET;
+  if (!is_ping && reply.has_own_position()) {
+    peer.log = {reply.own_position().log_id()};
+    guard_.RecordAcknowledgedPosition(peer.log, reply.own_position().position());
+  }
 }
 
 // A ping waits in the same connection as the other calls, so each of them predicts its round trip.

@@ -38,6 +38,7 @@ class PeerClient {
              PeerVerifier& verifier, PeerTransport* transport)
       : runtime_(pool.runtime),
         store_delay_(pool.delay),
+        guard_(*pool.guard),
         identity_(identity),
         tuning_(tuning),
         verifier_(verifier),
@@ -68,6 +69,9 @@ class PeerClient {
   // Returns the repeated store error that the last reply of the node named, or nothing.
   std::string GetStoreError(const std::string& address);
 
+  // Returns the log of the node's last reply, with the greatest position heard for it (S97).
+  pb::AcknowledgedPosition GetAcknowledgedPosition(const std::string& address);
+
   // Returns true if the peer answered recently, and now refuses connections.
   bool AppearsExited(const std::string& address);
   // Records that another node has seen this. The peer must refuse this node too.
@@ -84,6 +88,7 @@ class PeerClient {
     // Until this time, calls fail without waiting for another ping timeout.
     TimePoint failed_until = TimePoint::min();
     RecentDelay slow_transit;  // Of the calls that were slow.
+    LogId log;
     bool is_stalled = false;
     std::string store_error;
     bool is_refusing = false;
@@ -100,6 +105,7 @@ class PeerClient {
   Future<bool> StartPing(const PeerPointer& peer);
   Task<bool> SendPing(PeerPointer peer);
   Task<> RunPing(PeerPointer peer, Future<bool> result);
+  void RecordPosition(Peer& peer, const pb::Request& request, const pb::Reply& reply);
   void RecordTransit(Peer& peer, Duration transit);
   Duration GetMaxPingWait() const;
   Duration GetPingSlack(const Peer& peer) const;
@@ -107,6 +113,7 @@ class PeerClient {
 
   Runtime& runtime_;
   const StoreDelay& store_delay_;
+  PoolGuard& guard_;
   const NodeIdentity& identity_;
   const PeerTuning tuning_;
   PeerVerifier& verifier_;

@@ -61,7 +61,9 @@ void Balancer::PublishRecord(bool is_exact) {
   record.set_load(std::lround(dependencies_.traffic.GetTotalLoad()));
   record.set_capacity(std::lround(dependencies_.health.capacity()));
   std::vector<std::tuple<double, uint64_t, uint64_t>> routes;
+  record.set_log_id(dependencies_.members.own_record().log_id());
   if (const SessionPointer session = dependencies_.own_log.GetSession()) {
+    record.set_log_id(session->log().value);
     record.set_shard_count(session->shards().size());
     for (const auto& [id, traffic] : dependencies_.traffic.shards()) {
       if (const ShardLeaderPointer shard = session->Find(id)) {
@@ -84,7 +86,7 @@ void Balancer::PublishRecord(bool is_exact) {
   const bool has_other_load =
       record.load() != previous.load() || record.shard_count() != previous.shard_count();
   if ((has_new_route && is_complete) || (is_exact && has_other_load) ||
-      record.is_draining() != previous.is_draining() ||
+      record.log_id() != previous.log_id() || record.is_draining() != previous.is_draining() ||
       record.is_congested() != previous.is_congested() ||
       IsChangeSignificant(previous.load(), record.load()) ||
       IsChangeSignificant(previous.capacity(), record.capacity()) ||

@@ -47,6 +47,7 @@ Task<> Gossip::Run() {
 Task<> Gossip::Exchange(std::string address) {
   PeerRequest request;
   *request.message.mutable_gossip() = members_.CreateDigest();
+  AddPositions(*request.message.mutable_gossip());
   const Result<pb::Reply> reply =
       co_await peers_.Call(address, request, runtime_.GetTime() + kExchangeTimeout);
   const bool is_answered = reply.ok() && reply->code() == pb::Reply::OK;
@@ -79,6 +80,7 @@ Task<> Gossip::ExchangeWithMany(TimePoint deadline) {
 
 pb::Reply Gossip::Serve(const pb::Request::Gossip& digest) {
   Merge(digest.sender());
+  MergePositions(digest);
   pb::Reply reply = MakeReply(pb::Reply::OK);
   members_.CopyNewerRecords(digest, reply);
   return reply;
@@ -97,6 +99,26 @@ void Gossip::Merge(const pb::MemberRecord& record) {
   for (int index = 0; index < std::min(record.shard_hashes_size(), record.shard_terms_size());
        ++index) {
     routes_.AddHint(record.shard_hashes(index), record.address(), record.shard_terms(index));
+  }
+}
+
+// Positions change all the time, so they accompany the digests and cause no exchange (S97).
+void Gossip::AddPositions(pb::Request::Gossip& digest) const {
+  for (const auto& [id, record] : members_.records()) {
+    digest.add_acknowledged_positions(pool_.guard->GetAcknowledgedPosition({record.log_id()}));
+  }
+}
+
+void Gossip::MergePositions(const pb::Request::Gossip& digest) {
+  const int count = std::min(
+      {digest.process_ids_size(), digest.versions_size(), digest.acknowledged_positions_size()});
+  for (int index = 0; index < count; ++index) {
+    // Another version of the record may name another log.
+    if (const pb::MemberRecord* record = members_.Find(digest.process_ids(index));
+        record != nullptr && record->version() == digest.versions(index)) {
+      pool_.guard->RecordAcknowledgedPosition({record->log_id()},
+                                              digest.acknowledged_positions(index));
+    }
   }
 }
 

@@ -37,6 +37,8 @@ class Gossip {
   void Merge(const pb::MemberRecord& record);
 
  private:
+  void AddPositions(pb::Request::Gossip& digest) const;
+  void MergePositions(const pb::Request::Gossip& digest);
   Task<> ReadSeeds(TimePoint deadline);
   std::vector<std::string> ListNeighbors() const;
   std::vector<std::string> DrawStrangers(size_t count);

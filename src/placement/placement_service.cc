@@ -10,6 +10,8 @@ void PlacementService::Start() {
 
 Task<std::optional<pb::Reply>> PlacementService::Serve(const pb::Request& request,
                                                        TimePoint deadline) {
+  pool.guard->RecordAcknowledgedPosition({request.leader_position().log_id()},
+                                         request.leader_position().position());  // S97
   if (request.has_probe_log_id()) {
     const SessionPointer session = own_log.GetSession();
     const bool is_writer = session != nullptr && session->log().value == request.probe_log_id();

@@ -228,7 +228,7 @@ Task<Result<ReplicaLoader::ViewMap>> ReplicaLoader::RefreshViews(uint64_t first_
     const LogId log{terms[index].log_id()};
     LogTail& tail = *tails_.at(log);
     std::shared_ptr<const LogView> view = tail.view();
-    if (view == nullptr || !view->is_sealed) {
+    if (!tail.HasFinalView()) {
       DEED_CO_ASSIGN_OR_RETURN(view, co_await tail.Refresh(deadline));
     }
     if (!view->head.has_writer()) {

@@ -71,6 +71,10 @@ void PeerService::AppendLoadFields(const std::optional<CreditClaim>& claim, Time
   const RequestLimiter& writes = store_controller_.writes();
   reply.set_is_stalled(session && (!writes.IsLimited() || writes.IsAtMinLimit()) &&
                        session->GetInactiveDuration() > tuning_.stall_threshold);
+  if (session) {  // S97
+    reply.mutable_own_position()->set_log_id(session->log().value);
+    reply.mutable_own_position()->set_position(session->writer().effective_position());
+  }
   if (claim) {
     *reply.mutable_grant() = executor_.GrantCredits(*claim);
   }

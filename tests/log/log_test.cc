@@ -424,13 +424,24 @@ TEST_F(LogTest, FollowerReportsAGapInAnOpenLog) {
   EXPECT_EQ(TryRefresh().code(), StatusCode::kCorrupt);
 }
 
-// Expected to fail: see journal/bugs/known_5_lost_last_segments.md.
-TEST_F(LogTest, KnownBugLostLastSegmentIsTakenForTheEnd) {
+TEST_F(LogTest, WitnessReportsALostLastSegment) {
   OpenLog();
   CommitSegments(3);
+  second_.pool.guard->RecordAcknowledgedPosition(kLog, writer_->effective_position());
+  EXPECT_EQ(first_.runtime.Run(LogTail(first_.pool, kLog).Refresh(GetDeadline())).code(),
+            StatusCode::kOk);
   ASSERT_TRUE(server_.objects().Delete(GetSlotKey(2)).ok());
-  const StatusCode code = TryRefresh().code();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kCorrupt), "kCorrupt");
+  writer_->End();
+  EXPECT_EQ(TryRefresh().code(), StatusCode::kCorrupt);
+}
+
+TEST_F(LogTest, IdleLogWritesOneEmptySegmentThatShowsTheLossOfItsLastRecord) {
+  OpenLog();
+  CommitSegments(3);
+  EXPECT_FALSE(first_.runtime.Run(Future<bool>().Wait(GetDeadline(1min))));
+  EXPECT_EQ(writer_->effective_position(), 4);
+  ASSERT_TRUE(server_.objects().Delete(GetSlotKey(2)).ok());
+  EXPECT_EQ(TryRefresh().code(), StatusCode::kCorrupt);
 }
 
 // Expected to fail: see journal/bugs/known_4_store_turns_unsafe.md.
@@ -502,7 +513,7 @@ TEST_F(LogTest, ReadsOfSmallSegmentsCountAsProgress) {
   LimitReaderLink(400'000);  // The segments take 49 s.
   const auto view = second_.runtime.Run(tail_.Refresh(kNoDeadline));
   ASSERT_TRUE(view.ok()) << view.status().message();
-  EXPECT_EQ((*view)->end_position, 600);
+  EXPECT_EQ((*view)->end_position, writer_->effective_position());
 }
 
 TEST_F(LogTest, ReadAheadShrinksOnASlowLink) {
@@ -513,7 +524,7 @@ TEST_F(LogTest, ReadAheadShrinksOnASlowLink) {
   LimitReaderLink(150'000);  // The segments take 131 s, and 64 of them exceed a request's timeout.
   const auto view = second_.runtime.Run(tail_.Refresh(kNoDeadline));
   ASSERT_TRUE(view.ok()) << view.status().message();
-  EXPECT_EQ((*view)->end_position, 600);
+  EXPECT_EQ((*view)->end_position, writer_->effective_position());
 }
 
 TEST_F(LogTest, ReadAheadDoesNotOutgrowASlowLink) {
@@ -526,7 +537,7 @@ TEST_F(LogTest, ReadAheadDoesNotOutgrowASlowLink) {
     LogTail tail(second_.pool, kLog);
     const auto view = second_.runtime.Run(tail.Refresh(kNoDeadline));
     ASSERT_TRUE(view.ok()) << bytes_per_second << ": " << view.status().message();
-    EXPECT_EQ((*view)->end_position, 600);
+    EXPECT_EQ((*view)->end_position, writer_->effective_position());
   }
 }
 

@@ -164,7 +164,8 @@ TEST_F(ReceiptTest, IdleNamespacesShareOnePackAndOneSegmentForEachStep) {
   RunFor(15min);
   EXPECT_EQ(GetCounter("node.receipt_runs_expired"), 50);
   EXPECT_EQ(GetCounter("data.packs_written"), 1);
-  EXPECT_EQ(GetCounter("log.segments") - segment_count, 2);
+  // An empty segment follows the last operation and each of the two steps (S98).
+  EXPECT_EQ(GetCounter("log.segments") - segment_count, 2 + 3);
   EXPECT_THAT(objects().ListKeys("packs/"), IsEmpty());
 }
 

@@ -330,6 +330,8 @@ TEST_P(LostQuorumTest, RepairListsTheLostEndAfterAnEarlierGap) {
 }
 
 TEST_P(LostQuorumTest, RepairListsTheLostEndAfterACheckpointThatNoHeadNames) {
+  // The checkpoint must precede the empty segment of the idle log, or it lies beyond the lost end.
+  cluster_.default_config().tuning.leader.adoption_checkpoint_delay = 500ms;
   sim::SimNode& node = cluster_.StartNode("first");
   CutOff(2, {kPut});
   EXPECT_THAT(Publish(node, "table", "a", ""), IsCommitted());
