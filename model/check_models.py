@@ -49,6 +49,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "repeated_segments.pml": [[]],
     "restored_writer.pml": [[]],
     "lost_end.pml": [[]],
+    "unsafe_store.pml": [[]],
     "zonal_slot.pml": [["SCENARIO_FALLBACK"], ["SCENARIO_RESTORE"]],
 }
 

@@ -19,6 +19,7 @@
 #include "sim/operation_id_scenario.h"
 #include "sim/seed_runner.h"
 #include "sim/simulation.h"
+#include "sim/unsafe_takeover_scenario.h"
 #include "sim/zonal_slot_scenario.h"
 
 namespace deed::sim {
@@ -56,6 +57,9 @@ SeedResult RunAllScenarios(uint64_t seed, bool is_tracing) {
   }
   if (seed % kSeedsPerDamageScenario == 5) {
     AddScenarioResult(RunOperationIdScenario(seed, is_tracing), result);
+  }
+  if (seed % kSeedsPerDamageScenario == 3) {
+    AddScenarioResult(RunUnsafeTakeoverScenario(seed, is_tracing), result);
   }
   if (seed % kSeedsPerDamageScenario == 1) {
     const SeedResult slots = RunZonalSlotScenario(seed, is_tracing);

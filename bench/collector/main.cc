@@ -23,6 +23,7 @@ constexpr uint64_t kLookupCount = 5000;
 class IdleHost final : public CollectorHost {
  public:
   Task<bool> IsReachable(std::string /*peer_address*/) override { co_return true; }
+  Task<Status> VerifyConditions(TimePoint /*deadline*/) override { co_return Status(); }
   Task<Status> AdoptNamespace(std::string /*namespace_name*/, TimePoint /*deadline*/) override {
     co_return Status();
   }

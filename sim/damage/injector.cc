@@ -45,7 +45,7 @@ std::optional<StoredKind> ClassifyObject(const std::string& key, const Cord& bod
       {ObjectKind::kIndexRoot, kIndexObject},
       {ObjectKind::kRun, kIndexObject}};
   const ObjectKind kind = DecodeTrailer(body)->kind;
-  if (kind == ObjectKind::kProbe) {
+  if (kind == ObjectKind::kProbe || key.starts_with("probe/")) {
     return std::nullopt;
   }
   return kind == ObjectKind::kRegister ? ClassifyRegister(key) : kKinds.at(kind);

@@ -18,6 +18,9 @@ class CollectorHost {
   // Returns true if the node at `peer_address` answers a ping within a short timeout.
   virtual Task<bool> IsReachable(std::string peer_address) = 0;
 
+  // Fails, and stops the process, if the store has begun to ignore conditions (S99).
+  virtual Task<Status> VerifyConditions(TimePoint deadline) = 0;
+
   // Gives the namespace a leader with an open log, unless it has one. That leader later drops the
   // earlier terms from the binding (S11).
   virtual Task<Status> AdoptNamespace(std::string namespace_name, TimePoint deadline) = 0;

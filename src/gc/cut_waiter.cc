@@ -165,7 +165,10 @@ class CutWaiter {
     GetLogger().warn("collector: sealing log {} of server {}, which does not join round {}",
                      log.status->log().ToString(), QuoteText(member.server_id()), round_);
     runtime_.Count<"gc.seals">();
-    DEED_CO_ASSIGN_OR_RETURN(const auto view, co_await log.tail->Seal(deadline_));
+    DEED_CO_ASSIGN_OR_RETURN(
+        const auto view,
+        co_await log.tail->Seal(deadline_,
+                                std::bind_front(&CollectorHost::VerifyConditions, &actor_.host)));
     log.status->head = view->head;
     log.is_cut = true;
     co_return Status();

@@ -54,6 +54,10 @@ class MarkerDeleter {
 
   // `marker` belongs to the committed index `root`.
   Task<Status> DeleteMarker(const pb::Marker& marker, const IndexRootPointer& root) {
+    // S99: the commit of `root` proves nothing if the store has ignored its condition.
+    if (!std::exchange(has_verified_store_, true)) {
+      DEED_CO_RETURN_IF_ERROR(co_await actor_.host.VerifyConditions(deadline_));
+    }
     std::vector<IndexEntry> pending_entries;  // Short lists share their requests.
     for (const pb::GarbageList& list : marker.lists()) {
       Result<std::vector<IndexEntry>> entries =
@@ -198,6 +202,7 @@ class MarkerDeleter {
 
   ActorContext& actor_;
   const uint64_t rebuild_count_;
+  bool has_verified_store_ = false;
   GarbageTotals& deleted_;
   const TimePoint deadline_;
   std::vector<IndexEntry> refused_objects_;  // Of the current marker.

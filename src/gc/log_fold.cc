@@ -197,8 +197,9 @@ class LogFold {
 
   Task<Status> FoldWithTail(const LogStatus& log) {
     LogTail tail(actor_.pool, log.log());
-    DEED_CO_ASSIGN_OR_RETURN(
-        const auto view, co_await (is_preview_ ? tail.Refresh(deadline_) : tail.Seal(deadline_)));
+    const auto check = std::bind_front(&CollectorHost::VerifyConditions, &actor_.host);
+    DEED_CO_ASSIGN_OR_RETURN(const auto view, co_await (is_preview_ ? tail.Refresh(deadline_)
+                                                                    : tail.Seal(deadline_, check)));
     if (view->head.state() == pb::Head::RETIRED) {
       co_return co_await UnregisterRetired(log);
     }

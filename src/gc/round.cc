@@ -213,8 +213,11 @@ class Round {
     root_->set_is_behind(outcome_.is_behind || !announced_.pins().empty());
     *root_->mutable_erasure() = SummarizeErasure(announced_, parent_->erasure(), logs, *root_);
     co_await EstimateUnerasedBytesWithoutServers(logs);
+    // S99: an ignored condition would let this commit replace a later round.
+    const auto store_check = SpawnFuture(tasks_, actor_.host.VerifyConditions(deadline_));
     DEED_CO_ASSIGN_OR_RETURN(const pb::CollectorObject name,
                              co_await WriteIndexRoot(actor_.pool, round_, *root_, deadline_));
+    DEED_CO_RETURN_IF_ERROR(co_await store_check.Take());
     const ServerPeriods periods = GetGreatestPeriods(logs);
     const auto commit = [&](pb::CollectorState& state) {
       if (!IsSameObject(state.index(), announced_.index()) ||

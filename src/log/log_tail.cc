@@ -96,7 +96,11 @@ Task<Result<std::shared_ptr<const pb::Checkpoint>>> LogTail::GetCheckpoint(TimeP
   co_return checkpoint_;
 }
 
-Task<Result<std::shared_ptr<const LogView>>> LogTail::Seal(TimePoint deadline) {
+Task<Result<std::shared_ptr<const LogView>>> LogTail::Seal(TimePoint deadline,
+                                                           ConditionCheck check) {
+  if (check != nullptr) {
+    condition_check_ = std::move(check);
+  }
   DEED_CO_RETURN_IF_ERROR(co_await sealer_.Run(deadline));
   co_return view_;
 }
@@ -111,10 +115,22 @@ Task<Status> LogTail::CreateSeal() {
   if (view_ && view_->is_sealed) {
     co_return Status();
   }
+  TaskScope scope(pool_.runtime);
+  std::optional<Future<Status>> check;
+  const auto start_check = [&] {
+    if (!check && condition_check_ && view_ && !view_->is_sealed) {
+      check = SpawnFuture(scope, condition_check_(pool_.runtime.GetTime() + kStallTimeout));
+    }
+  };
+  start_check();  // It runs beside the fence if the log is known to need a seal.
   DEED_CO_RETURN_IF_ERROR(
       (co_await FenceHead(pool_, log_, pool_.runtime.GetTime() + kStallTimeout)).status());
   if (!view_) {
     DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(kNoDeadline));
+  }
+  start_check();
+  if (check) {
+    DEED_CO_RETURN_IF_ERROR(co_await check->Take());
   }
   while (!view_->is_sealed) {
     // Whoever wins a slot, the next refresh reads it and checks it against the floor (S8).

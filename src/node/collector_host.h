@@ -12,11 +12,18 @@ namespace deed {
 class NodeCollectorHost final : public CollectorHost {
  public:
   NodeCollectorHost(const NodeIdentity& identity, const PlacementPolicy& placement,
-                    PeerClient& peers, LeaderDirectory& directory)
-      : identity_(identity), placement_(placement), peers_(peers), directory_(directory) {}
+                    PeerClient& peers, LeaderDirectory& directory, ConditionVerifier& conditions)
+      : identity_(identity),
+        placement_(placement),
+        peers_(peers),
+        directory_(directory),
+        conditions_(conditions) {}
 
   bool IsDegraded() const override { return !placement_.degradation().empty(); }
   Task<bool> IsReachable(std::string peer_address) override;
+  Task<Status> VerifyConditions(TimePoint deadline) override {
+    return conditions_.VerifyConditions(deadline);
+  }
   Task<Status> AdoptNamespace(std::string namespace_name, TimePoint deadline) override;
 
  private:
@@ -24,6 +31,7 @@ class NodeCollectorHost final : public CollectorHost {
   const PlacementPolicy& placement_;
   PeerClient& peers_;
   LeaderDirectory& directory_;
+  ConditionVerifier& conditions_;
 };
 
 }  // namespace deed

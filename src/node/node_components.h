@@ -48,6 +48,7 @@ struct NodeComponents {
       options.mode,
       pool.CreateUniqueId(),
       GetMemberShardIndex(options.server_id, settings.member_shard_count())};
+  ConditionVerifier conditions{pool};
   LogTailCache tails{pool};
   PeerVerifier verifier{pool, identity, settings.member_shard_count()};
   PeerClient peers{pool, identity, tuning.peer, verifier, transport};
@@ -66,7 +67,7 @@ struct NodeComponents {
 
   PlacementPolicy placement{tuning.placement, identity.process_id};
   PlacementService placement_service{
-      pool, settings.member_shard_count(), identity, placement, own_log, peers, tails};
+      pool, settings.member_shard_count(), identity, placement, own_log, peers, tails, conditions};
   LeaderDirectory& directory = placement_service.directory;
   Fleet fleet{pool, settings, identity, peers};
 
@@ -119,7 +120,7 @@ struct NodeComponents {
   BatchResolver resolver{
       {runtime, tuning.routing, shard_maps, reader, sharded_reader, part_decoder, followers}};
 
-  NodeCollectorHost collector_host{identity, placement, peers, directory};
+  NodeCollectorHost collector_host{identity, placement, peers, directory, conditions};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.
   TaskScope repacker{runtime};
   TaskScope unloader{runtime};    // Also runs the waker.

@@ -213,7 +213,10 @@ Task<> NodeCore::Close(TimePoint deadline) {
   co_await components_->intent_resolver.Finish(now + (deadline - now) / 4);
   co_await components_->receipt_maintainer.Finish(deadline);
   components_->store_monitor.CancelAll();
+  TaskScope cleanup(components_->runtime);
+  cleanup.Spawn(components_->conditions.DeleteKey(deadline));
   co_await components_->own_log.Close(deadline);
+  co_await cleanup.Join();
   components_->followers.Stop();
   components_->resolver.Stop();
   components_->streams.Stop();

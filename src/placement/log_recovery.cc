@@ -76,6 +76,7 @@ Task<Status> LogRecovery::WaitForServingWriter() {
 }
 
 Task<Status> LogRecovery::DetectAndSeal() {
+  const LogTail::ConditionCheck check = dependencies_.conditions.StartSealCheck();
   for (bool is_due = false; !is_due && !is_abandoned_;) {
     if (terms_.empty()) {
       co_return Status();
@@ -94,7 +95,7 @@ Task<Status> LogRecovery::DetectAndSeal() {
   }
   // A late answer of the writer must not interrupt the takeovers from a fenced log.
   is_abandoned_ = true;
-  co_return (co_await tail_->Seal(runtime_.GetTime() + kStepTimeout)).status();
+  co_return (co_await tail_->Seal(runtime_.GetTime() + kStepTimeout, check)).status();
 }
 
 // The write shows that the writer could have reached the store.

@@ -12,6 +12,7 @@
 #include "peer/peer_client.h"
 #include "placement/placement_tuning.h"
 #include "placement/store_check.h"
+#include "pool/condition_verifier.h"
 #include "replica/log_tail_cache.h"
 
 namespace deed {
@@ -28,6 +29,7 @@ class LogRecovery {
     PeerClient& peers;
     LogTailCache& tails;
     StoreCheck& store_check;
+    ConditionVerifier& conditions;
   };
 
   LogRecovery(const Dependencies& dependencies, LogId log, std::string writer_address);

@@ -23,6 +23,7 @@ struct PlacementService {
   OwnLog& own_log;
   PeerClient& peers;
   LogTailCache& tails;
+  ConditionVerifier& conditions;
 
   MemberTable members{identity};
   RouteTable routes = {};
@@ -30,9 +31,11 @@ struct PlacementService {
   StoreCheck store_check{pool};
   Coalescer witness_check{pool.runtime,
                           [this] { return store_check.Write(pool.runtime.GetTime() + 3s); }};
-  LogRecoveries recoveries{{pool, identity, policy.tuning(), peers, tails, store_check}};
+  LogRecoveries recoveries{
+      {pool, identity, policy.tuning(), peers, tails, store_check, conditions}};
   LeaderDirectory directory{
-      {pool, identity, policy, members, own_log, peers, tails, bindings, recoveries}, routes};
+      {pool, identity, policy, members, own_log, peers, tails, bindings, recoveries, conditions},
+      routes};
   Gossip gossip{pool, member_shard_count, policy.tuning(), peers, members, routes};
   HealthMonitor health{
       {pool, policy, members, policy.traffic(), gossip, own_log, peers, store_check}};

@@ -358,6 +358,7 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
     binding.set_peer_address(own_address_);
     return true;
   };
+  dependencies_.conditions.PrepareKey();
   const auto retention = session_->head().RetainRequests(shard_.namespace_name(), term);
   TaskScope scope(runtime_);
   const auto marker = SpawnFuture(scope, ReadMarker(term, deadline));
@@ -389,10 +390,15 @@ Task<Result<MarkerRevision>> Takeover::ReadMarker(uint64_t term, TimePoint deadl
 Task<Result<Takeover::State>> Takeover::PromoteReplica(ShardReplica replica, uint64_t term,
                                                        Result<MarkerRevision> marker,
                                                        TimePoint deadline) {
+  // S99: the binding decides nothing if the store has ignored its condition.
+  TaskScope scope(runtime_);
+  const Future<Status> check =
+      SpawnFuture(scope, dependencies_.conditions.VerifyConditions(deadline));
   // Otherwise an earlier leader created the marker.
   const bool is_new_shard = replica.state().last_index() == 0;
   DEED_CO_RETURN_IF_ERROR(co_await RecordServedTerm(pool_, shard_, term, session_->log(),
                                                     std::move(marker), is_new_shard, deadline));
+  DEED_CO_RETURN_IF_ERROR(co_await check.Take());
   session_->Adopt(std::move(replica), term);
   co_return State::kProbingLeader;
 }

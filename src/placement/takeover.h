@@ -29,6 +29,7 @@ class Takeover {
     LogTailCache& tails;
     BindingCache& bindings;
     LogRecoveries& recoveries;
+    ConditionVerifier& conditions;
   };
 
   // Each goal overrides those before it.

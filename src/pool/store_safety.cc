@@ -24,6 +24,28 @@ constexpr uint64_t kRoundsPerLifecycleCheck = 10;
 // Finds a defect again even if only one of several proxies has it.
 constexpr int kMaxConfirmationCount = 16;
 
+// Doubles `timeout` if it passes.
+Task<Result<VersionToken>> TransmitProbe(PoolAccess& pool, const Attempt& attempt,
+                                         Duration& timeout, TimePoint deadline) {
+  Result<VersionToken> reply =
+      co_await TransmitAttempt(pool, attempt, std::min(deadline, pool.runtime.GetTime() + timeout));
+  if (GetStoreErrorKind(reply.status()) == StoreErrorKind::kTimeout) {
+    timeout = std::min(2 * timeout, kMaxProbeTimeout);
+  }
+  co_return reply;
+}
+
+// A 409 says nothing about the condition.
+bool IsConcurrentWriteError(const Status& status) {
+  const auto* error = status.GetDetail<StoreError>();
+  return error != nullptr && error->http_status == 409;
+}
+
+Status MakeAcceptedWriteDefect(const Attempt& false_write) {
+  return MakeStoreDefect(false_write.request.if_match ? kStaleVersionCheck : kCreateCheck,
+                         "a write with a false condition was accepted");
+}
+
 // Each read precedes a write and is repeated after it, so a cache of any reply is noticed.
 class ConsistencyCheck {
  public:
@@ -33,7 +55,7 @@ class ConsistencyCheck {
   Task<Status> Run() {
     DEED_CO_RETURN_IF_ERROR(co_await VerifyReads());
     DEED_CO_ASSIGN_OR_RETURN(current_, co_await CreateProbeRegister(pool_, key_, deadline_));
-    DEED_CO_RETURN_IF_ERROR(co_await VerifyRejectionAndReads(kCreateCheck, {}));
+    DEED_CO_RETURN_IF_ERROR(co_await VerifyRejectionAndReads({}));
     // The protocol takes versions both from reads and from the replies to writes.
     const bool has_two_versions = read_token_ != current_.token;
     StoredRevision stale = current_;
@@ -42,7 +64,7 @@ class ConsistencyCheck {
     if (has_two_versions) {
       DEED_CO_RETURN_IF_ERROR(co_await Overwrite(current_));
     }
-    co_return co_await VerifyRejectionAndReads(kStaleVersionCheck, std::move(stale));
+    co_return co_await VerifyRejectionAndReads(std::move(stale));
   }
 
  private:
@@ -52,7 +74,7 @@ class ConsistencyCheck {
     Backoff backoff(pool_.runtime, 1ms, 50ms);
     Duration timeout = kInitialProbeTimeout;
     for (int rejection_count = 0; rejection_count < kMaxRejectionCount;) {
-      const Result<VersionToken> reply = co_await Transmit(attempt, timeout);
+      const Result<VersionToken> reply = co_await TransmitProbe(pool_, attempt, timeout, deadline_);
       const bool is_rejected = reply.code() == StatusCode::kPreconditionFailed;
       if (reply.ok()) {
         next.token = *reply;
@@ -79,33 +101,11 @@ class ConsistencyCheck {
   }
 
   // Sends a write on the false condition `base`, beside the reads.
-  Task<Status> VerifyRejectionAndReads(std::string_view check, StoredRevision base) {
-    const Attempt attempt = PrepareOverwrite(pool_, key_, base, "").second;
-    false_write_ = {check, attempt.id};
+  Task<Status> VerifyRejectionAndReads(StoredRevision base) {
+    false_write_ = PrepareOverwrite(pool_, key_, base, "").second;
     co_return co_await RunInParallel(pool_.runtime, 2, 2, [&](size_t index) {
-      return index == 0 ? VerifyRejection(attempt) : VerifyReads();
+      return index == 0 ? VerifyRejection(pool_, false_write_, deadline_) : VerifyReads();
     });
-  }
-
-  Task<Status> VerifyRejection(const Attempt& attempt) {
-    Backoff backoff(pool_.runtime);
-    Duration timeout = kInitialProbeTimeout;
-    while (true) {
-      const Result<VersionToken> reply = co_await Transmit(attempt, timeout);
-      if (reply.ok()) {
-        co_return MakeAcceptedWriteDefect();
-      }
-      if (reply.code() == StatusCode::kPreconditionFailed) {
-        if (!IsConcurrentWriteError(reply.status())) {
-          co_return Status();
-        }
-      } else if (!IsTransient(reply.code())) {
-        co_return reply.status();
-      }
-      if (!co_await backoff.Wait(deadline_)) {
-        co_return Status(StatusCode::kUnavailable, reply.status().message());
-      }
-    }
   }
 
   // A cache may treat whole objects and ranges differently.
@@ -118,8 +118,8 @@ class ConsistencyCheck {
 
   Task<Status> VerifyRead(std::optional<ByteRange> range) {
     DEED_CO_ASSIGN_OR_RETURN(ProbeObservation stored, co_await Read(range));
-    if (stored.attempt_id == false_write_.attempt_id) {
-      co_return MakeAcceptedWriteDefect();
+    if (stored.attempt_id == false_write_.id) {
+      co_return MakeAcceptedWriteDefect(false_write_);
     }
     if (stored.attempt_id != (current_.token ? std::optional(current_.attempt_id) : std::nullopt)) {
       co_return MakeStoreDefect(
@@ -137,35 +137,12 @@ class ConsistencyCheck {
     return ReadProbeObject(pool_, {.key = key_, .range = range}, deadline_);
   }
 
-  // Doubles `timeout` if it passes.
-  Task<Result<VersionToken>> Transmit(const Attempt& attempt, Duration& timeout) {
-    Result<VersionToken> reply = co_await TransmitAttempt(
-        pool_, attempt, std::min(deadline_, pool_.runtime.GetTime() + timeout));
-    if (GetStoreErrorKind(reply.status()) == StoreErrorKind::kTimeout) {
-      timeout = std::min(2 * timeout, kMaxProbeTimeout);
-    }
-    co_return reply;
-  }
-
-  // A 409 says nothing about the condition.
-  static bool IsConcurrentWriteError(const Status& status) {
-    const auto* error = status.GetDetail<StoreError>();
-    return error != nullptr && error->http_status == 409;
-  }
-
-  Status MakeAcceptedWriteDefect() const {
-    return MakeStoreDefect(false_write_.check, "a write with a false condition was accepted");
-  }
-
   PoolAccess& pool_;
   const std::string key_;
   const TimePoint deadline_;
   StoredRevision current_;
   VersionToken read_token_;
-  struct {
-    std::string_view check;
-    AttemptId attempt_id;
-  } false_write_;
+  Attempt false_write_;
 };
 
 // Unless the store has rejected a wrong CRC32C, each write has an MD5, which it must then verify.
@@ -213,6 +190,16 @@ Task<Status> FindDefect(PoolAccess& pool, Duration timeout, bool checks_lifecycl
   co_return Status();
 }
 
+// A process that was restored from a snapshot may resume a check whose key is long deleted, so one
+// check proves nothing.
+Task<> StopIfDefectRecurs(PoolAccess& pool, Duration timeout, bool checks_lifecycle) {
+  for (int count = 0; count < kMaxConfirmationCount && pool.guard->status().ok(); ++count) {
+    if (const Status defect = co_await FindDefect(pool, timeout, checks_lifecycle); !defect.ok()) {
+      std::ignore = pool.guard->StopWithError(AddContext(defect, "this process has stopped"));
+    }
+  }
+}
+
 // A failure is not remembered, so that a process recovers with its store.
 Task<Status> CheckStoreIfDue(PoolAccess& pool, std::shared_ptr<TimePoint> due_time,
                              TimePoint deadline) {
@@ -248,6 +235,37 @@ Task<Status> CheckStoreSafety(PoolAccess& pool, TimePoint deadline) {
   co_return Status();
 }
 
+Task<Status> VerifyRejection(PoolAccess& pool, Attempt false_write, TimePoint deadline) {
+  Backoff backoff(pool.runtime);
+  Duration timeout = kInitialProbeTimeout;
+  while (true) {
+    const Result<VersionToken> reply = co_await TransmitProbe(pool, false_write, timeout, deadline);
+    if (reply.ok()) {
+      co_return MakeAcceptedWriteDefect(false_write);
+    }
+    if (reply.code() == StatusCode::kPreconditionFailed) {
+      if (!IsConcurrentWriteError(reply.status())) {
+        co_return Status();
+      }
+    } else if (!IsTransient(reply.code())) {
+      co_return reply.status();
+    }
+    if (!co_await backoff.Wait(deadline)) {
+      co_return Status(StatusCode::kUnavailable, reply.status().message());
+    }
+  }
+}
+
+Task<Status> ConfirmStoreDefect(PoolAccess& pool, Status check_status) {
+  if (check_status.GetDetail<StoreDefect>() == nullptr) {
+    co_return check_status;
+  }
+  co_await StopIfDefectRecurs(pool, StoreMonitorTuning().timeout, /*checks_lifecycle=*/false);
+  DEED_CO_RETURN_IF_ERROR(pool.guard->status());
+  co_return MakeError(StatusCode::kUnavailable,
+                      "a check of the store failed, but its repetitions did not");
+}
+
 void CheckStoreBeforeWrites(PoolAccess& pool) {
   pool.guard->SetStoreCheck(std::bind_front(CheckStoreIfDue, std::ref(pool),
                                             std::make_shared<TimePoint>(TimePoint::min())));
@@ -258,13 +276,8 @@ Task<> MonitorStoreSafety(PoolAccess& pool, StoreMonitorTuning tuning) {
     co_await Sleep(pool.runtime, pool.runtime.AddJitter(tuning.interval));
     const bool checks_lifecycle = round % kRoundsPerLifecycleCheck == 0;
     const Status suspicion = co_await FindDefect(pool, tuning.timeout, checks_lifecycle);
-    // A process that was restored from a snapshot may resume a round whose key is long deleted.
-    for (int count = 0; !suspicion.ok() && count < kMaxConfirmationCount; ++count) {
-      if (const Status defect = co_await FindDefect(pool, tuning.timeout, checks_lifecycle);
-          !defect.ok()) {
-        std::ignore = pool.guard->StopWithError(AddContext(defect, "this process has stopped"));
-        co_return;
-      }
+    if (!suspicion.ok()) {
+      co_await StopIfDefectRecurs(pool, tuning.timeout, checks_lifecycle);
     }
   }
 }

@@ -29,6 +29,13 @@ Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline);
 // Runs CheckConsistency and CheckLifecycleRules concurrently, and logs the warnings.
 Task<Status> CheckStoreSafety(PoolAccess& pool, TimePoint deadline);
 
+// Sends `false_write`, whose condition does not hold, until the store rejects it.
+Task<Status> VerifyRejection(PoolAccess& pool, Attempt false_write, TimePoint deadline);
+
+// Returns `check_status` unless it shows a defect. Then it repeats CheckConsistency, and stops the
+// process if that finds one too. Otherwise it fails with kUnavailable.
+Task<Status> ConfirmStoreDefect(PoolAccess& pool, Status check_status);
+
 // For a read-only process, which runs no monitor, but writes for an operator's command or to decide
 // a zonal slot. Each such write then follows a CheckStoreSafety from the last minute.
 void CheckStoreBeforeWrites(PoolAccess& pool);

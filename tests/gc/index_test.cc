@@ -25,6 +25,7 @@ Model KeepReferences(Model model) {
 class UnusedHost final : public CollectorHost {
  public:
   Task<bool> IsReachable(std::string /*peer_address*/) override { co_return true; }
+  Task<Status> VerifyConditions(TimePoint /*deadline*/) override { co_return Status(); }
   Task<Status> AdoptNamespace(std::string /*namespace_name*/, TimePoint /*deadline*/) override {
     co_return Status();
   }

@@ -5,6 +5,9 @@
 
 #include "emulator/model/model_store.h"
 #include "format/keys.h"
+#include "log/head_monitor.h"
+#include "log/log_tail.h"
+#include "pool/condition_verifier.h"
 #include "pool/store_probe.h"
 #include "pool/store_safety.h"
 #include "runtime/combinators.h"
@@ -206,6 +209,59 @@ TEST(StoreSafetyTest, CheckSendsElevenRequestsAndLeavesNoObject) {
   EXPECT_EQ(server.GetCounters().GetRequestCount(StoreMethod::kGet), 6);
   EXPECT_EQ(server.GetCounters().GetRequestCount(StoreMethod::kDelete), 1);
   EXPECT_THAT(server.objects().ListKeys(), IsEmpty());
+}
+
+TEST(ConditionVerifierTest, ConcurrentCallersShareOneCheckThatLeavesNoObject) {
+  World world;
+  ConditionVerifier verifier(world.pool);
+  const auto verify = [&](size_t) { return verifier.VerifyConditions(world.GetDeadline()); };
+  EXPECT_TRUE(world.runtime.Run(RunInParallel(world.runtime, 3000, 3000, verify)).ok());
+  EXPECT_EQ(world.runtime.counters().GetAll().at("probe.condition_checks"), 1);
+  world.scheduler.RunFor(1min);
+  EXPECT_THAT(world.server.objects().ListKeys(), IsEmpty());
+}
+
+TEST(ConditionVerifierTest, StopsTheProcessOnceOnlyVersionsAreIgnored) {
+  World world;
+  ConditionVerifier verifier(world.pool);
+  EXPECT_TRUE(world.runtime.Run(verifier.VerifyConditions(world.GetDeadline())).ok());
+  world.store.ignores_version = true;
+  EXPECT_FALSE(world.runtime.Run(verifier.VerifyConditions(world.GetDeadline())).ok());
+  EXPECT_THAT(world.pool.guard->status().message(), HasSubstr("the store is unsafe"));
+}
+
+TEST(ConditionVerifierTest, DeletedKeyStopsNoProcess) {
+  World world;
+  ConditionVerifier verifier(world.pool);
+  EXPECT_TRUE(world.runtime.Run(verifier.VerifyConditions(world.GetDeadline())).ok());
+  ASSERT_TRUE(world.server.objects().Delete(world.server.objects().ListKeys().front()).ok());
+  EXPECT_EQ(world.runtime.Run(verifier.VerifyConditions(world.GetDeadline())).code(),
+            StatusCode::kUnavailable);
+  EXPECT_TRUE(world.runtime.Run(verifier.VerifyConditions(world.GetDeadline())).ok());
+}
+
+TEST(ConditionVerifierTest, SealReplacesNoSegmentOnceTheStoreIgnoresConditions) {
+  World world;
+  ConditionVerifier verifier(world.pool);
+  LogTail tail(world.pool, LogId{7});
+  ASSERT_TRUE(world.runtime.Run(tail.Refresh(world.GetDeadline())).ok());
+  const std::string key = ObjectId::ForSegment(LogId{7}, 0).ToKey();
+  ASSERT_TRUE(world.server.objects().Overwrite(key, Cord("segment")).ok());
+  world.server.SetDefects({.ignores_conditions = true});
+  EXPECT_EQ(world.runtime.Run(tail.Seal(world.GetDeadline(), verifier.StartSealCheck())).code(),
+            StatusCode::kMisconfigured);
+  EXPECT_EQ(world.server.objects().Get(key)->body, "segment");
+}
+
+// A sealer reads the head and the slot before and after it writes them, so it needs no other check.
+TEST(StoreSafetyTest, NoSealSucceedsThroughACache) {
+  for (const auto defect : {&DefectiveStore::caches_absence, &DefectiveStore::caches_ranges}) {
+    World world;
+    ASSERT_TRUE(world.runtime.Run(CreateHead(world.pool, LogId{7}, world.GetDeadline())).ok());
+    world.store.*defect = true;
+    LogTail tail(world.pool, LogId{7});
+    EXPECT_FALSE(world.runtime.Run(tail.Seal(world.GetDeadline())).ok());
+  }
 }
 
 TEST(StoreSafetyTest, MonitorStopsTheProcessOnceADefectAppears) {

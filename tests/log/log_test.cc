@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "format/keys.h"
@@ -442,17 +441,6 @@ TEST_F(LogTest, IdleLogWritesOneEmptySegmentThatShowsTheLossOfItsLastRecord) {
   EXPECT_EQ(writer_->effective_position(), 4);
   ASSERT_TRUE(server_.objects().Delete(GetSlotKey(2)).ok());
   EXPECT_EQ(TryRefresh().code(), StatusCode::kCorrupt);
-}
-
-// Expected to fail: see journal/bugs/known_4_store_turns_unsafe.md.
-TEST_F(LogTest, KnownBugSealReplacesASegmentOnceTheStoreIgnoresConditions) {
-  OpenLog();
-  CommitSegments(1);
-  EXPECT_EQ(Refresh().end_position, 1);
-  CommitSegments(1);
-  server_.SetDefects({.ignores_conditions = true});
-  const uint64_t end_position = Seal().end_position;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end_position, 2), "end_position");
 }
 
 TEST_F(LogTest, CheckpointKeepsTheReleaseRequestForATermThatIsBeingBound) {

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "attempt/pool_access.h"
+#include "pool/probe_objects.h"
+#include "runtime/condition.h"
+#include "runtime/task_scope.h"
+
+namespace deed {
+
+// Checks that the store still enforces conditions, in one round trip, so that the check can run
+// beside the writes of a takeover (S99). Concurrent callers share it.
+class ConditionVerifier {
+ public:
+  explicit ConditionVerifier(PoolAccess& pool) : pool_(pool) {}
+
+  // Starts to create the key of the next checks, unless it exists.
+  void PrepareKey();
+
+  // Returns once the store has rejected both kinds of false condition, in writes that were sent
+  // after this call. If their replies are lost, a read must show that neither was applied. Stops
+  // the process if ConfirmStoreDefect finds that it accepts them.
+  Task<Status> VerifyConditions(TimePoint deadline);
+
+  // Starts a check beside the detection of a failed leader. The result waits for that check, or for
+  // a new one if the detection has taken over a second.
+  std::function<Task<Status>(TimePoint)> StartSealCheck();
+
+  // Deletes the key now, instead of at the end of its lifetime.
+  Task<> DeleteKey(TimePoint deadline);
+
+ private:
+  // A register that no write changes on a correct store.
+  struct ProbeKey {
+    explicit ProbeKey(PoolAccess& pool) : objects(pool) {}
+
+    ProbeObjects objects;
+    const std::string name = objects.CreateKey();
+    Future<Result<StoredRevision>> revision;
+    Future<bool> is_discarded;  // No further check starts to use it.
+    size_t user_count = 0;
+    Condition released;
+  };
+
+  Future<Status> JoinNextCheck();
+  Task<> KeepKey(std::shared_ptr<ProbeKey> key);
+  Task<Status> RunCheck(TimePoint start_time);
+  Task<Status> CheckCurrentKey();
+
+  PoolAccess& pool_;
+  Runtime& runtime_ = pool_.runtime;
+  std::shared_ptr<ProbeKey> key_;
+  // Checks overlap, so that no caller waits for an earlier one.
+  std::optional<Future<Status>> next_result_;  // Of the check that has not started.
+  TimePoint last_start_time_ = TimePoint::min();
+  TaskScope keys_{runtime_};  // Each Task ends with the deletion of one key.
+  TaskScope checks_{runtime_};
+};
+
+}  // namespace deed
