@@ -21,8 +21,11 @@ It also shows a loss of over 16 last segments, which a standard log cannot.
 parts, at the same p50 and p99.
 
 **The follower.** In 0.4.0, only a first load and a seal read the 15 slots. A follower of an open log read one, and so missed a gap
-within the last 16 slots. Every walk of a zonal log now starts with 16 reads. That adds 14 slot reads to a refresh from the store. They run
-beside the first read, which also removes the round trip that a follower needed before it accepted a seal.
+within the last 16 slots. Every refresh now reads all 15, beside its read of the head.
+
+The first fix did so in every walk, also in those of takeovers. Each slot costs seven requests. `deed-load-sim zonal` then still moved
+tables after its warm-up, and its p99 rose from 33 to 145 ms. Other seeds vary as much without the change, so the cause is not certain.
+A takeover uses only a state that ends with a release or a seal, so it polls as before.
 
 **Limits.** Writers of 0.3.0 store no position. The Spin model has one slot and no loss of objects, so it omits the position.
 

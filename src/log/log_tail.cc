@@ -85,6 +85,11 @@ LogTail::~LogTail() {
 }
 
 Task<Result<std::shared_ptr<const LogView>>> LogTail::Refresh(TimePoint deadline) {
+  has_refresh_request_ = true;
+  co_return co_await PollView(deadline);
+}
+
+Task<Result<std::shared_ptr<const LogView>>> LogTail::PollView(TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
   co_return view_;
 }
@@ -172,6 +177,7 @@ Task<Status> LogTail::ReadFirstHead() {
 }
 
 Task<Status> LogTail::ReadView(TimePoint deadline) {
+  const bool is_poll = !std::exchange(has_refresh_request_, false);
   TaskScope scope(pool_.runtime);
   const Future<Result<pb::LogCut>> cut;
   if (read_cut_ && !view_) {
@@ -194,6 +200,9 @@ Task<Status> LogTail::ReadView(TimePoint deadline) {
     const uint64_t walked_floor = head_.floor();
     DEED_CO_ASSIGN_OR_RETURN(SlotReads later_reads, co_await Walk(scope, deadline));
     const uint64_t end_position = GetEndPosition();
+    if (mirror_inspection) {
+      ExtendReadsAfterZonalEnd(scope, is_poll, later_reads, deadline);
+    }
     co_await cut.Wait(kNoDeadline);
     DEED_CO_RETURN_IF_ERROR(cut.Get().status());
     // S8: an empty slot or a seal ends the log only if the floor has not passed it.
@@ -286,12 +295,8 @@ Task<Status> LogTail::FollowHead(TimePoint deadline) {
 Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadline) {
   SlotReads reads;
   std::deque<TimePoint> start_times;  // Of `reads`.
-  // No listing shows a gap in a zonal log, so each walk reads all slots that the mirrors may lag
-  // behind (S52).
-  static_assert(kFirstWalkWindow > kMaxMirrorLagSlotCount);
-  const bool is_zonal = GetZonalSetNumber(log_) != 0;
-  size_t window = view_ && !is_zonal ? kLaterWalkWindow : kFirstWalkWindow;
-  const size_t min_window = is_zonal ? window : std::min(window, kSlowWalkWindow);
+  size_t window = view_ ? kLaterWalkWindow : kFirstWalkWindow;
+  const size_t min_window = std::min(window, kSlowWalkWindow);
   const TimePoint start_time = pool_.runtime.GetTime();
   int64_t segment_count = 0;
   const size_t expected_bytes = std::clamp(2 * checkpoint_->mean_segment_metadata_bytes(),
@@ -429,6 +434,18 @@ Task<Status> LogTail::InspectMirrors(TimePoint deadline) {
     reported_position_ = std::max(reported_position_, position);
   }
   co_return Status();
+}
+
+// No listing shows a gap in a zonal log, so this reads all slots that the mirrors may lag behind
+// (S52). Only a poll that finds no new seal omits them.
+void LogTail::ExtendReadsAfterZonalEnd(TaskScope& scope, bool is_poll, SlotReads& reads,
+                                       TimePoint deadline) {
+  const bool needs_all_slots =
+      !is_poll || !view_ || (end_.empty_slots.empty() && !view_->is_sealed);
+  while (needs_all_slots && reads.size() < kMaxInspectedSlotCount) {
+    reads.push_back(
+        SpawnFuture(scope, ReadSlot(pool_, log_, GetEndPosition() + 1 + reads.size(), deadline)));
+  }
 }
 
 // Lists only the standard bucket. A directory bucket cannot start a listing at the floor.

@@ -54,6 +54,10 @@ class LogTail {
   // kCorrupt if the head, a segment or the checkpoint is damaged or lost.
   Task<Result<std::shared_ptr<const LogView>>> Refresh(TimePoint deadline);
 
+  // The same for a caller that only waits for a release or a seal. It sends far fewer requests for
+  // an open zonal log, but may take a gap for its end.
+  Task<Result<std::shared_ptr<const LogView>>> PollView(TimePoint deadline);
+
   // Returns a checkpoint that the head has named, without waiting for the first walk.
   Task<Result<std::shared_ptr<const pb::Checkpoint>>> GetCheckpoint(TimePoint deadline);
 
@@ -96,6 +100,8 @@ class LogTail {
   Task<Status> InspectSlotsAfterEnd(SlotReads reads);
   Task<Result<std::set<uint64_t>>> ListLastSlots();
   Task<Status> InspectMirrors(TimePoint deadline);
+  void ExtendReadsAfterZonalEnd(TaskScope& scope, bool is_poll, SlotReads& reads,
+                                TimePoint deadline);
   Task<Status> InspectListedSlots(std::set<uint64_t> slots, TimePoint deadline);
   uint64_t GetEndPosition() const { return checkpoint_->position() + segments_.size(); }
   void PublishView();
@@ -108,6 +114,7 @@ class LogTail {
   std::shared_ptr<const pb::Checkpoint> checkpoint_ = std::make_shared<pb::Checkpoint>();
   std::vector<SegmentPointer> segments_;
   bool has_head_ = false;
+  bool has_refresh_request_ = false;  // A caller of Refresh waits for the next walk.
   std::set<uint64_t> copied_slots_;
   End end_;
   // The greatest position that any segment or mirror reports as durable.

@@ -135,7 +135,7 @@ Task<Result<bool>> LogRecovery::ObserveSilentWriter(TimePoint deadline) {
     detector_.emplace(FailureDetector::Timeouts{.answer = tuning.release_timeout});
   }
   const TimePoint start_time = runtime_.GetTime();
-  DEED_CO_ASSIGN_OR_RETURN(const auto view, co_await tail_->Refresh(deadline));
+  DEED_CO_ASSIGN_OR_RETURN(const auto view, co_await tail_->PollView(deadline));
   changed_.NotifyAll();
   const TimePoint now = runtime_.GetTime();
   const Duration latency = pool_.control_writes.latency.median();

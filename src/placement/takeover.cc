@@ -26,7 +26,9 @@ Takeover::Takeover(const Dependencies& dependencies, ShardId shard)
       shard_(std::move(shard)),
       loader_(pool_, dependencies.tails, shard_),
       last_error_(MakeError(StatusCode::kUnavailable, "timeout while finding the leader of {}",
-                            QuoteText(shard_.namespace_name()))) {}
+                            QuoteText(shard_.namespace_name()))) {
+  loader_.AllowUncheckedEnd();
+}
 
 void Takeover::AddGoal(Goal goal) {
   if (goal > goal_) {
@@ -240,7 +242,7 @@ Task<Result<Takeover::State>> Takeover::AskForRelease(TimePoint deadline) {
   request.message.set_successor_address(own_address_);
   // The reply proves nothing. The loader looks for the release in the log.
   std::ignore = co_await dependencies_.peers.Call(binding_.value.peer_address(), request, deadline);
-  DEED_CO_RETURN_IF_ERROR((co_await tail->Refresh(deadline)).status());
+  DEED_CO_RETURN_IF_ERROR((co_await tail->PollView(deadline)).status());
   DEED_CO_RETURN_IF_ERROR(co_await loader_.CatchUp(deadline));
   co_return loader_.IsTermEnded() ? State::kBinding : State::kReadingBinding;
 }

@@ -229,7 +229,8 @@ Task<Result<ReplicaLoader::ViewMap>> ReplicaLoader::RefreshViews(uint64_t first_
     LogTail& tail = *tails_.at(log);
     std::shared_ptr<const LogView> view = tail.view();
     if (!tail.HasFinalView()) {
-      DEED_CO_ASSIGN_OR_RETURN(view, co_await tail.Refresh(deadline));
+      DEED_CO_ASSIGN_OR_RETURN(view, co_await (allows_unchecked_end_ ? tail.PollView(deadline)
+                                                                     : tail.Refresh(deadline)));
     }
     if (!view->head.has_writer()) {
       co_return MakeError(StatusCode::kCorrupt, "{} is missing from the store", GetHeadKey(log));

@@ -41,6 +41,8 @@ class ReplicaLoader {
 
   // Lets later calls of Refresh produce a partial replica, which only a leader can use (S38).
   void AllowPartialState() { allows_partial_ = true; }
+  // For a caller that uses only a state whose term has ended. See LogTail::PollView.
+  void AllowUncheckedEnd() { allows_unchecked_end_ = true; }
   // Makes Refresh load the state at the end of `term`. That term must have ended.
   void SetLastTerm(uint64_t term) { last_term_ = term; }
 
@@ -76,6 +78,7 @@ class ReplicaLoader {
   LogTailCache& tail_cache_;
   const ShardId shard_;
   bool allows_partial_ = false;
+  bool allows_unchecked_end_ = false;
   std::optional<uint64_t> last_term_;
   BindingRevision binding_;
   std::optional<BindingRevision> verified_binding_;  // Read after the views of the current load.
