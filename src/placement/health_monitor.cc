@@ -156,9 +156,7 @@ Task<bool> HealthMonitor::IsStorePathAnOutlier() {
   };
   TaskScope scope(runtime_);
   const Future<Status> own_write;  // The first to end, so that one lost request does not count.
-  for (size_t index = 0; index < kWitnessCount; ++index) {
-    scope.Spawn(SetFuture(dependencies_.store_check.Write(kNoDeadline), own_write));
-  }
+  scope.Spawn(SetFuture(dependencies_.store_check.Write(kNoDeadline), own_write));
   for (const std::string& address : witnesses) {
     scope.Spawn(ask(address));
   }
@@ -168,6 +166,12 @@ Task<bool> HealthMonitor::IsStorePathAnOutlier() {
   }
   const Duration timeout = std::max(kOutlierFactor * (runtime_.GetTime() - start_time),
                                     tuning_.slow_store_delay * 3 / 4);
+  // A witness makes one write. Further ones at once would make an equal link look slower.
+  if (!co_await own_write.Wait(start_time + timeout / 2)) {
+    for (size_t index = 1; index < kWitnessCount; ++index) {
+      scope.Spawn(SetFuture(dependencies_.store_check.Write(kNoDeadline), own_write));
+    }
+  }
   const bool is_timely = co_await own_write.Wait(start_time + timeout) && own_write.Get().ok();
   co_return !is_timely && AreMostPeersHealthy() && !IsLimited(dependencies_.pool) &&
       (is_store_path_slow_ || GetStoreDelay() > tuning_.slow_store_delay);
