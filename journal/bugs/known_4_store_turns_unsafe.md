@@ -1,6 +1,6 @@
 # A store that turns unsafe breaks the promises until the next check
 
-**Found by** a model-run review of the manual of 0.3.0, which states this limit. It is not fixed.
+**Found by** a model-run review of the manual of 0.3.0, which states this limit. Version 0.5.0 [checks the store around each takeover](../store-checks.md#checks-around-takeovers) (S99).
 
 **Symptom.** If the store or a proxy starts to ignore conditions or to cache replies, nodes keep acknowledging for up to 90 s.
 
@@ -23,7 +23,8 @@ after each write instead of beside it. It would leave the stale reads above.
 | A write with a false condition beside each segment | Finds a store that ignores all conditions at once. It doubles the PUTs, and misses one bad proxy among several, as well as every cache. |
 | Checks every few seconds | Shortens the period in proportion. Each round has 12 requests, and an idle node has a budget of one a second. |
 
+S99 leaves three cases. The defect begins between a sealer's check and its seal, which `REACH_SEAL_REPLACES_SEGMENT` in `model/unsafe_store.pml` shows. It affects only
+the path of an old leader, or only the zonal buckets. Or a delayed write that should have been rejected replaces a seal or a register; its sender acknowledges nothing, but the pool may need a repair.
 `deed probe` through a new proxy, before the nodes use it, remains the protection.
 
-**Tests.** `LogTest.KnownBugSealReplacesASegmentOnceTheStoreIgnoresConditions` in `tests/log/log_test.cc` is expected to
-fail. `sim/unsafe_store_check.cc` requires that all nodes stop after the store has turned unsafe.
+**Tests.** `ConditionVerifierTest` in `tests/library/pool_setup_test.cc`, `sim/unsafe_takeover_scenario.cc` and `sim/unsafe_store_check.cc`.
