@@ -49,7 +49,8 @@ class RestoreRace {
       puts.emplace_back(Put{source_, name == kRacedNames.back() ? last_name : name, upload});
     }
     DEED_CO_RETURN_IF_ERROR((co_await Commit(std::move(puts))).status());
-    DEED_CO_ASSIGN_OR_RETURN(const OperationId id, co_await Commit({Drop{source_}}));
+    DEED_CO_ASSIGN_OR_RETURN(const OperationId id,
+                             co_await Commit({Drop{source_, "", needs_copies_}}));
     co_return RestoreRequest{.namespace_name = source_,
                              .to_namespace = target_,
                              .before = id,
@@ -72,7 +73,8 @@ class RestoreRace {
     }
     TaskScope writer(node_.runtime());
     if (!has_two_states_) {
-      writer.Spawn(MergeAndDropParts());
+      writer.Spawn(calls_.size() > 1 && random_.DrawBool(0.5) ? MergeEachPart()
+                                                              : MergeAndDropParts());
     }
     co_return co_await RunInParallel(node_.runtime(), calls_.size(),
                                      has_two_states_ ? 2 : random_.DrawInteger(1, 3),
@@ -81,8 +83,12 @@ class RestoreRace {
 
   // Like a client, it continues after a truncated reply, and repeats an abandoned request.
   Task<Status> RunCall(RestoreRequest request) {
+    co_await Sleep(node_.runtime(), random_.DrawDuration(1ms, 500ms));
     const int64_t start_ns = context_.reporter.TakeTimestamp();
-    const auto stage_part = [this](const Part& /*part*/) { return node_.StageFiles({}); };
+    const auto stage_part = [this](const Part& /*part*/) -> Task<Result<Upload>> {
+      co_await Sleep(node_.runtime(), random_.DrawDuration(10ms, 3s));
+      co_return co_await node_.StageFiles({});
+    };
     for (int request_count = 0; request_count < 10; ++request_count) {
       const std::optional<Result<RestoreProgress>> reply = co_await RunWithDeadline(
           node_.runtime(),
@@ -113,6 +119,24 @@ class RestoreRace {
       }
     }
     co_return Status();
+  }
+
+  // Only an absent name shows that two transactions have processed it.
+  Task<> MergeEachPart() {
+    while (true) {
+      co_await Sleep(node_.runtime(), random_.DrawDuration(5ms, 50ms));
+      std::vector<Mutation> renames;
+      for (const std::string name : kRacedNames) {
+        if (context_.catalog.GetNamespace(target_).parts.contains(name)) {
+          renames.emplace_back(Rename{
+              target_, name, fmt::format("{}-merge{}", name, context_.reporter.TakeTimestamp())});
+        }
+      }
+      if (!renames.empty()) {
+        has_writer_started_ = true;
+        std::ignore = co_await Commit(std::move(renames));
+      }
+    }
   }
 
   Task<> MergeAndDropParts() {
@@ -204,6 +228,9 @@ class RestoreRace {
   const std::string target_ = CreateNamespace();
   const bool has_two_states_ = random_.DrawBool(0.25);
   const bool has_only_whole_drops_ = random_.DrawBool(0.5);
+  // A slow copy lets other calls pass a transaction between its plan and its commit.
+  const bool needs_copies_ =
+      context_.settings.GetCommonOptions().collector.retention >= 1s && random_.DrawBool(0.5);
   std::vector<RestoreRequest> calls_;
   bool has_writer_started_ = false;
 };
