@@ -41,7 +41,8 @@ them. It searches the listing only for the bound of an unfinished run with anoth
 ## Records of 0.4.0
 
 They are only read. Their names are digests that include the prefix, so a restore hashes every distinct prefix of the absent names of a page, on a worker. That
-version kept no history of drops, so a processed name that is absent fails the restore, even if it was merged.
+version kept no history of drops, so a processed name that is absent fails the restore, even if it was merged. At first this missed the names before the
+`start_after` of a continued call, which a model-run test showed. Such a request now checks them too.
 
 ## Costs
 

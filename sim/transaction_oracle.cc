@@ -90,7 +90,7 @@ struct MutationModel {
 
   Refusal operator()(const Clone& clone) {
     ModelPart part;
-    if (namespaces.contains(clone.namespace_name)) {
+    if (namespaces.contains(clone.namespace_name) && !IsRefusedAsUnwritten(clone.namespace_name)) {
       if (const Refusal refusal = CheckPresent(clone.namespace_name, clone)) {
         return refusal;
       }
@@ -138,7 +138,8 @@ struct MutationModel {
     if (!namespaces.at(snapshot.to_namespace).empty()) {
       return pb::Receipt::ALREADY_EXISTS;
     }
-    if (!first_writes_ns.contains(snapshot.namespace_name)) {
+    if (!first_writes_ns.contains(snapshot.namespace_name) ||
+        IsRefusedAsUnwritten(snapshot.namespace_name)) {
       return pb::Receipt::NOT_FOUND;
     }
     for (const auto& [name, part] : namespaces.at(snapshot.namespace_name)) {
@@ -160,11 +161,16 @@ struct MutationModel {
     if (!is_empty) {
       return pb::Receipt::ALREADY_EXISTS;
     }
-    const auto first_write = first_writes_ns.find(snapshot.namespace_name);
-    const bool is_unwritten =
-        first_write == first_writes_ns.end() ||
-        (first_write->second > creation_time_ns && logged_refusal == pb::Receipt::NOT_FOUND);
+    const bool is_unwritten = !first_writes_ns.contains(snapshot.namespace_name) ||
+                              IsRefusedAsUnwritten(snapshot.namespace_name);
     return is_unwritten ? pb::Receipt::NOT_FOUND : pb::Receipt::NONE;
+  }
+
+  // A copy may be refused because its source was still unwritten at some instant of the call.
+  bool IsRefusedAsUnwritten(const std::string& namespace_name) const {
+    const auto first_write = first_writes_ns.find(namespace_name);
+    return first_write != first_writes_ns.end() && first_write->second > creation_time_ns &&
+           logged_refusal == pb::Receipt::NOT_FOUND && !mutated_names.contains(namespace_name);
   }
 
   Refusal CheckPresent(const std::string& namespace_name, const auto& condition) const {
@@ -192,6 +198,7 @@ struct MutationModel {
   Refusal logged_refusal = pb::Receipt::NONE;  // Of the visited mutation.
   const std::map<std::string, int64_t>& first_writes_ns;
   int64_t creation_time_ns = 0;  // Of the operation.
+  std::set<std::string> mutated_names;
 };
 
 bool IsExpectedState(const PartMap& previous, const PartMap& expected, const PartMap& logged) {
@@ -274,7 +281,8 @@ void TransactionOracle::CheckRecord(const pb::Receipt& receipt) {
   }
   MutationModel model{.logged_namespaces = edited_namespaces_,
                       .first_writes_ns = first_writes_ns_,
-                      .creation_time_ns = creation_times_ns_[GetCanonicalId(id)]};
+                      .creation_time_ns = creation_times_ns_[GetCanonicalId(id)],
+                      .mutated_names = GetMutatedNamespaces(operation->second)};
   for (const std::string& name : GetCheckedNamespaces(operation->second)) {
     model.namespaces.emplace(name, namespaces_[name]);
   }

@@ -116,6 +116,16 @@ Task<Result<std::vector<PartPointer>>> NamespaceReader::ReadRemovedParts(std::st
   co_return co_await RunOnWorker(runtime_, std::move(work));
 }
 
+Task<Result<bool>> NamespaceReader::HasBinding(std::string namespace_name, TimePoint deadline) {
+  const ShardId id(std::move(namespace_name));
+  if (own_log_.Find(id) != nullptr || directory_.FindRoute(id)) {
+    co_return true;
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
+                           co_await ReadBinding(pool_, id, deadline));
+  co_return GetCurrentTerm(binding.value).term() > 0;
+}
+
 Task<Result<NamespaceReader::AllParts>> NamespaceReader::ReadAllParts(std::string namespace_name,
                                                                       TimePoint deadline) {
   const std::shared_ptr<ReplicaLoader> loader = GetLoader(ShardId(namespace_name));

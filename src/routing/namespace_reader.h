@@ -29,6 +29,9 @@ class NamespaceReader {
   Task<Result<PartPointer>> ReadReplacedVersion(const pb::Request& request, const pb::Slot& slot,
                                                 TimePoint deadline);
 
+  // Returns false if the namespace has never had a leader, and so no part.
+  Task<Result<bool>> HasBinding(std::string namespace_name, TimePoint deadline);
+
   // Returns all parts of a namespace at one instant, from the store.
   struct AllParts {
     std::vector<PartPointer> parts = {};

@@ -25,18 +25,14 @@ bool HasUnreadSource(const Preparation& preparation, int mutation_index) {
 
 // S100: two reads of sources show different instants, between which a part can move from one source
 // to the other. Only a sole source, and a version, which never changes, need no lock.
-void LockSeveralSources(Preparation& preparation) {
+bool HasSeveralSources(const pb::Operation& operation) {
   std::set<std::pair<std::string_view, std::string_view>> sources;
-  for (const pb::Mutation& mutation : preparation.operation.mutations()) {
+  for (const pb::Mutation& mutation : operation.mutations()) {
     if (!mutation.source_namespace().empty() && !mutation.has_source_version()) {
       sources.emplace(mutation.source_namespace(), mutation.source_name());
     }
   }
-  if (sources.size() > 1) {
-    for (const auto& [namespace_name, name] : sources) {
-      preparation.locked_names.emplace(namespace_name);
-    }
-  }
+  return sources.size() > 1;
 }
 
 // S38: a partial shard plans only with the names that it knows.
@@ -164,7 +160,7 @@ Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::N
     co_return co_await WaitForUnlock(std::move(preparation.blocking_shard), deadline);
   }
   ShardLeaderPointer home = preparation.session->Find(preparation.home_id);
-  LockSeveralSources(preparation);
+  DEED_CO_RETURN_IF_ERROR(co_await SelectLockedSources(preparation, deadline));
   DEED_CO_RETURN_IF_ERROR(co_await ReadCopiedParts(preparation, deadline));
   if (need == Preparation::Need::kCopiedParts) {
     co_return Status();
@@ -182,6 +178,36 @@ Task<Status> OperationPreparer::WaitForUnlock(ShardLeaderPointer shard, TimePoin
       ? Status()
       : MakeError(StatusCode::kUnavailable, "timeout while another transaction locks names in {}",
                   QuoteText(FormatShardName(shard->namespace_name())));
+}
+
+// A lock would create an absent namespace. A copy that needs such a source is refused without one.
+Task<Status> OperationPreparer::SelectLockedSources(Preparation& preparation, TimePoint deadline) {
+  const pb::Operation& operation = preparation.operation;
+  std::map<std::string, std::vector<int>> mutation_indexes;  // By source namespace.
+  for (int index = 0; index < operation.mutations_size(); ++index) {
+    if (const pb::Mutation& mutation = operation.mutations(index);
+        HasUnreadSource(preparation, index) && !mutation.has_source_version()) {
+      mutation_indexes[mutation.source_namespace()].push_back(index);
+    }
+  }
+  if (mutation_indexes.empty() || !HasSeveralSources(operation)) {
+    co_return Status();
+  }
+  auto next_source = mutation_indexes.begin();
+  const auto select = [&](size_t /*index*/) -> Task<Status> {
+    const auto& [name, indexes] = *next_source++;
+    DEED_CO_ASSIGN_OR_RETURN(const bool has_binding, co_await reader_.HasBinding(name, deadline));
+    for (const int index : indexes) {
+      if (has_binding || operation.mutations(index).ignore_missing()) {
+        preparation.locked_names.insert(name);
+      } else {
+        preparation.input.copied_parts.try_emplace(index);
+        preparation.input.unwritten_sources.insert(name);
+      }
+    }
+    co_return Status();
+  };
+  co_return co_await RunInParallel(runtime_, mutation_indexes.size(), 256, select);
 }
 
 Task<Status> OperationPreparer::ReadCopiedParts(Preparation& preparation, TimePoint deadline) {

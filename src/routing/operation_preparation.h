@@ -62,6 +62,7 @@ class OperationPreparer {
   Task<Status> WaitForUnlock(ShardLeaderPointer shard, TimePoint deadline);
 
  private:
+  Task<Status> SelectLockedSources(Preparation& preparation, TimePoint deadline);
   Task<Status> ReadCopiedParts(Preparation& preparation, TimePoint deadline);
   Task<Status> ReadSource(Preparation& preparation, int mutation_index, TimePoint deadline);
 

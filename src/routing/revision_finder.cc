@@ -144,6 +144,14 @@ Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest requ
       co_return RestoreReport{.revision = codec.EncodeRevision(revision),
                               .expiry_time_ms = GetExpiryTimeMs(shard_views)};
     }
+    if (const auto& prefixes = shard_views[0].drop().prefixes();
+        !prefixes.empty() && request.before && request.keeps_existing &&
+        request.to_namespace == name) {
+      co_return MakeError(StatusCode::kInvalidArgument,
+                          "the operation has dropped only names with prefixes such as {}; undo it "
+                          "with such a prefix, since other names may have been merged since",
+                          QuoteText(prefixes[0]));
+    }
   }
   std::optional<uint64_t> time_ms = request.time_ms;
   if (request.before) {

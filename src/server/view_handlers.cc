@@ -1,5 +1,6 @@
 #include <utility>
 
+#include "base/names.h"
 #include "deed/limits.h"
 #include "runtime/caller.h"
 #include "s3_server/object_headers.h"
@@ -9,11 +10,35 @@
 #include "server/view_json.h"
 
 namespace deed {
+namespace {
+
+// The view of an absent namespace creates it, which a reader must not do.
+Task<Status> CheckNamespaceExists(ApiRequest& request) {
+  NodeService& service = request.context.service;
+  const std::string& name = request.namespace_name;
+  DEED_CO_ASSIGN_OR_RETURN(
+      const PartPage parts,
+      co_await service.ListParts(name, {.limit = 1}, request.memory, request.GetDeadline()));
+  if (!parts.parts.empty()) {  // This saves a listing of the store.
+    co_return Status();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
+                           co_await service.ListNamespaces({.prefix = name, .limit = 1},
+                                                           request.memory, request.GetDeadline()));
+  co_return page.namespace_names == std::vector{name}
+      ? Status()
+      : MakeError(StatusCode::kNotFound, "namespace {} was never written", QuoteText(name));
+}
+
+}  // namespace
 
 Task<Status> HandleOpenView(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(
       const uint64_t lease_ms,
       request.GetIntegerParameter("lease_ms", kDefaultViewLease.count(), 1, kMaxViewLeaseMs));
+  if (!request.scope->Permits(Permission::kWrite, request.namespace_name)) {
+    DEED_CO_RETURN_IF_ERROR(co_await CheckNamespaceExists(request));
+  }
   DEED_CO_ASSIGN_OR_RETURN(
       const View view,
       co_await request.context.service.OpenView(

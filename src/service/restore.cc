@@ -170,6 +170,7 @@ class Restorer {
     start_fence_ = drops_.fence;
     DEED_CO_ASSIGN_OR_RETURN(report_, co_await FindPoint());
     DEED_CO_RETURN_IF_ERROR(co_await SelectRun());
+    DEED_CO_RETURN_IF_ERROR(co_await CheckLegacyContinuation());
     co_return co_await ClaimCallId();
   }
 
@@ -320,6 +321,29 @@ class Restorer {
     };
     const std::optional<std::string> name = co_await RunOnWorker(runtime_, std::move(find));
     co_return name ? MakeRemovedError(*name) : Status();
+  }
+
+  // A request that continues a call of version 0.4 checks the names of that call's earlier
+  // requests.
+  Task<Status> CheckLegacyContinuation() {
+    if (record_.run().part_count() > 0 || request_.restarts || request_.start_after.empty() ||
+        !legacy_.FindProcessedName(record_.run().selector(), report_.revision,
+                                   {request_.start_after.substr(0, kMaxPartNameBytes)})) {
+      co_return Status();
+    }
+    PartIterator source = ListSource("");
+    PartIterator target = ListTarget("");
+    for (std::string min_name;;) {
+      DEED_CO_ASSIGN_OR_RETURN(const PartInfo* part, co_await source.SeekTo(min_name));
+      if (part == nullptr || part->name > request_.start_after) {
+        co_return Status();
+      }
+      DEED_CO_ASSIGN_OR_RETURN(const PartInfo* existing, co_await target.SeekTo(part->name));
+      if (existing == nullptr || existing->name != part->name) {
+        co_return MakeRemovedError(part->name);
+      }
+      min_name = part->name + '\0';
+    }
   }
 
   Status MakeRemovedError(std::string_view name) const {

@@ -24,6 +24,15 @@ def test_copy_of_a_concatenated_part_keeps_its_manifest_id(cluster, namespace, s
     assert client.restore(namespace, namespace, before=removal.operation_id).skipped_part_count == 1
 
 
+def test_command_fails_if_its_prefix_selects_no_part(cluster, namespace):
+    client = create_client(cluster.nodes[0].url)
+    expect_committed(client.publish(namespace, "part", {"data": b"1"}))
+    command = ("restore", namespace, "--revision", client.get_revision(namespace))
+    command += ("--to", namespace, "--prefix", "other")
+    assert b"--allow-empty" in cluster.run_deed(*command, exit_code=1).stderr
+    cluster.run_deed(*command, "--allow-empty")
+
+
 def test_finished_restore_binds_a_removed_name_only_with_restart(cluster, namespace):
     client = create_client(cluster.nodes[0].url)
     for name in "ab":

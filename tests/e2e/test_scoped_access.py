@@ -90,6 +90,7 @@ def test_an_exact_name_grants_no_longer_name(pool):
 
 def test_a_reader_holds_views_and_learns_no_other_id(pool):
     writer, reader = get_client(pool, "writer"), get_client(pool, "reader")
+    reader.request("POST", format_path("own-absent", "views")).expect(404)
     path = format_path("own", "views")
     view_id = reader.request("POST", path).expect(200).json["view_id"]
     for client, expected_id in ((writer, view_id), (reader, "")):

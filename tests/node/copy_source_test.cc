@@ -54,6 +54,17 @@ TEST_F(CopySourceTest, SnapshotsOfOneTransactionHaveARenamedPartOnce) {
   });
 }
 
+TEST_F(CopySourceTest, RefusedCopiesCreateNoSource) {
+  sim::SimNode& node = *nodes_[2];
+  EXPECT_THAT(
+      Commit(node, {{Snapshot{"missing1", "copy"}, Clone{"missing2", "part", "part", "copy"}}}),
+      IsRefused(Reason::kNotFound));
+  EXPECT_THAT(
+      node.Run(node.core().ListNamespaces({.prefix = "missing"}, node.runtime().GetTime() + 30s))
+          ->namespace_names,
+      testing::IsEmpty());
+}
+
 TEST_F(CopySourceTest, ClonesOfOneTransactionHaveARenamedPartOnce) {
   ExpectOneCopyOfThePart([](const std::string& source, const std::string& target) {
     return Clone{.namespace_name = source,

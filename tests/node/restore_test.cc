@@ -222,6 +222,17 @@ TEST_F(RestoreTest, RunningRestoreBindsNothingAfterADrop) {
   }
 }
 
+TEST_F(RestoreTest, UndoOfTheDropOfAPrefixNeedsThatPrefix) {
+  RestoreRequest request = FillAndDrop(3);
+  ASSERT_TRUE(Restore(request).ok());
+  request.before = CommitMutations({Drop{"t", GetName(2)}});
+  MergeFirstParts();
+  EXPECT_EQ(Restore(request).code(), StatusCode::kInvalidArgument);
+  request.prefix = GetName(2);
+  ASSERT_TRUE(Restore(request).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("merged", GetName(2)));
+}
+
 TEST_F(RestoreTest, DropOfOtherNamesDoesNotEndARestore) {
   const RestoreRequest request = FillAndDrop(1500);
   ASSERT_TRUE(Restore(request, TimePoint()).ok());
@@ -353,6 +364,17 @@ TEST_F(LegacyRestoreTest, UnfinishedRestoreFailsIfItsLastPartIsAbsent) {
   RestoreAsVersion04("", TimePoint());
   CommitMutations({Remove{"t", GetName(999)}});
   EXPECT_EQ(Restore(request_).code(), StatusCode::kPreconditionFailed);
+}
+
+TEST_F(LegacyRestoreTest, NextRequestOfACallContinuesOnlyIfItsPartsRemain) {
+  RestoreAsVersion04("", TimePoint());
+  request_.call_id = call_id_;
+  request_.start_after = GetName(999);
+  CommitMutations({Rename{"t", GetName(5), "moved"}});
+  EXPECT_EQ(Restore(request_).code(), StatusCode::kPreconditionFailed);
+  CommitMutations({Rename{"t", "moved", GetName(5)}});
+  ASSERT_TRUE(Restore(request_).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(1500));
 }
 
 TEST_F(LegacyRestoreTest, MergedPartsOfAFinishedPrefixReturnOnlyWithANewRestart) {
