@@ -10,3 +10,8 @@ The HTTP API did the same for a mutation without `Idempotency-Key`.
 **Fix.** S92; [abandoned-tries.md](../abandoned-tries.md) has the options and the remaining case.
 
 **Test.** `tests/e2e/test_abandoned_writes.py`, `AbandonedTryTest`, the mutant `commit_ignores_departure`, and the script of this name.
+
+## TLS
+
+The first fix looked only for a FIN or a reset. An independent test sent `close_notify` and kept the socket open, as asyncio does, and all
+62 such writes were executed. The check now also peeks at the TLS input.

@@ -119,6 +119,16 @@ Result<size_t> Channel::TryRead(std::span<char> output) {
   return size;
 }
 
+bool Channel::PeekCloseNotify() {
+  if (!tls_) {
+    return false;
+  }
+  MarkReadable();
+  ClearTlsErrors();
+  char next_byte = 0;
+  return SSL_get_error(tls_.get(), SSL_peek(tls_.get(), &next_byte, 1)) == SSL_ERROR_ZERO_RETURN;
+}
+
 Result<Channel::SendResult> Channel::TrySend(Cord& bytes, size_t max_bytes) {
   for (size_t sent_bytes = 0; !bytes.empty() || !tls_output_.empty();) {
     if (sent_bytes >= max_bytes) {

@@ -38,6 +38,10 @@ class Channel {
   // After a read has emptied the socket, none is tried until this call.
   void MarkReadable() { is_drained_ = false; }
 
+  // Returns true if the next input is the close_notify alert of TLS. It consumes no data, but may
+  // empty the socket, so no read may be waiting.
+  bool PeekCloseNotify();
+
   // Sends the pending TLS output and about `max_bytes` of `bytes`, and removes what it consumed.
   Result<SendResult> TrySend(Cord& bytes, size_t max_bytes);
 

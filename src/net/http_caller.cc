@@ -16,6 +16,10 @@ constexpr std::string_view kProbe = "HTTP/1.1 ";
 // close() and shutdown(SHUT_WR) send the same FIN. Only their answers to data differ: a reset or an
 // acknowledgement.
 Task<bool> HttpCaller::IsWaiting() {
+  // Some clients, such as asyncio, keep the socket open until their close_notify is answered.
+  if (stream_.PeekCloseNotify()) {
+    co_return false;
+  }
   const Socket& socket = stream_.GetSocket();
   if (const PeerState state = socket.GetPeerState();
       state != PeerState::kClosed || policy_ == HalfClosePolicy::kReject) {
@@ -32,7 +36,7 @@ Task<bool> HttpCaller::IsWaiting() {
 }
 
 Task<> HttpCaller::WaitForDeparture() {
-  while (!stream_.IsHungUp() || co_await IsWaiting()) {
+  while (!stream_.PeekCloseNotify() && (!stream_.IsHungUp() || co_await IsWaiting())) {
     co_await stream_.WaitForInputEvent();
   }
 }

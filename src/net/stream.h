@@ -63,6 +63,8 @@ class Stream {
   bool IsAtEnd() const { return is_at_end_; }
   // Returns true if the loop has seen the peer close its side. Input may still be unread.
   bool IsHungUp() const { return watch_.is_hung_up(); }
+  // See Channel::PeekCloseNotify.
+  bool PeekCloseNotify() { return !shared_->is_offloaded && channel_.PeekCloseNotify(); }
   // Waits for further input, the peer's close or a reset. It reads nothing, and has no timeout.
   WaitAwaiter WaitForInputEvent() { return watch_.readable().condition.Wait(); }
   // Returns true if the connection is open and the loop has seen no input that is unread.

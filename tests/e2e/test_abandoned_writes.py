@@ -3,11 +3,19 @@
 import http.client
 import signal
 import socket
+import ssl
 import urllib.parse
 
 import pytest
 from gateway_client import BucketClient, create_tries
-from harness import create_operation_id, create_tar, format_path, wait_until
+from harness import (
+    create_certificate,
+    create_operation_id,
+    create_tar,
+    format_path,
+    run_node,
+    wait_until,
+)
 from signed_request import sign_request
 
 
@@ -55,6 +63,35 @@ def test_a_paused_node_drops_an_abandoned_mutation_without_a_key(start_cluster):
     leader.publish("t", "part", {"f": b"newer"}, overwrite="true").expect(200)
     paused.send_signal(signal.SIGCONT)
     paused.kill(signal.SIGTERM)  # The node finishes its running requests first.
+    assert leader.read_part("t", "part") == {"f": b"newer"}
+
+
+def test_close_notify_abandons_a_mutation_although_the_socket_stays_open(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory")
+    (leader,) = cluster.nodes
+    leader.publish("t", "part", {"f": b"initial"}).expect(200)
+    certificate, key = create_certificate(tmp_path, "node")
+    arguments = ["--dir", cluster.directory, "--server-id", "paused", "--listen", "127.0.0.1:0"]
+    arguments += ["--tls-certificate-file", certificate, "--tls-key-file", key]
+    body = create_tar({"f": b"older"})
+    headers = {"Content-Length": str(len(body)), "Expect": "100-continue"}
+    target = format_path("t", "parts", "part") + "?overwrite=true"
+    with run_node(tmp_path / "log", *arguments) as paused:  # It finishes its requests at the end.
+        connection = http.client.HTTPSConnection(
+            urllib.parse.urlsplit(paused.url).netloc,
+            timeout=60,
+            context=ssl.create_default_context(cafile=certificate),
+        )
+        connection.request("PUT", target, headers=headers)
+        assert b" 100 " in connection.sock.recv(1000)
+        paused.send_signal(signal.SIGSTOP)
+        connection.send(body)
+        connection.sock.setblocking(False)
+        with pytest.raises(ssl.SSLWantReadError):
+            connection.sock.unwrap()
+        leader.publish("t", "part", {"f": b"newer"}, overwrite="true").expect(200)
+        paused.send_signal(signal.SIGCONT)
+    connection.close()
     assert leader.read_part("t", "part") == {"f": b"newer"}
 
 
