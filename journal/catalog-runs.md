@@ -1,6 +1,6 @@
 # A catalog of sorted runs in the store
 
-This is a design. Only its models, `model/catalog_runs.pml` and `model/catalog_edits.pml`, exist. Figures for 0.4.0 are measured, and all others are calculated.
+This is a design. Only its models, `model/designs/catalog_runs.pml` and `model/designs/catalog_edits.pml`, exist. Figures for 0.4.0 are measured, and all others are calculated.
 
 ## Problem
 

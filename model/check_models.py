@@ -56,24 +56,24 @@ SCENARIOS: dict[str, list[list[str]]] = {
 
 @dataclasses.dataclass(frozen=True)
 class Check:
-    model_name: str
+    model_path: Path
     definitions: list[str]
     expects_violation: bool
 
     def __str__(self) -> str:
-        return " ".join([self.model_name, *self.definitions])
+        return " ".join([self.model_path.name, *self.definitions])
 
 
 def list_checks() -> list[Check]:
     """Returns the checks of every model, with the long exhaustive searches first."""
     checks = []
-    for path in sorted(MODEL_DIRECTORY.glob("*.pml")):
+    for path in sorted(MODEL_DIRECTORY.rglob("*.pml")):
         scenarios = SCENARIOS[path.name]
-        checks += [Check(path.name, scenario, False) for scenario in scenarios]
+        checks += [Check(path, scenario, False) for scenario in scenarios]
         for flag in sorted(set(re.findall(r"\b(?:MUTANT|REACH)_\w+", path.read_text()))):
             named_scenario = [f"SCENARIO_{flag.split('_')[1]}"]
             scenario = named_scenario if named_scenario in scenarios else scenarios[0]
-            checks.append(Check(path.name, [*scenario, flag], True))
+            checks.append(Check(path, [*scenario, flag], True))
     return sorted(checks, key=lambda check: check.expects_violation)
 
 
@@ -82,13 +82,13 @@ def run_verifier(check: Check) -> str:
     definitions = [f"-D{definition}" for definition in check.definitions]
     verifier_options = ["-DSAFETY", "-DNOREDUCE", f"-DMEMLIM={MEMORY_MIB_PER_CHECK}"]
     commands = [
-        ["spin", *definitions, "-a", check.model_name],
+        ["spin", *definitions, "-a", check.model_path.name],
         ["gcc", "-O1" if check.expects_violation else "-O2", "-w", *verifier_options, "pan.c"],
         # -E allows a process to block forever, because the models have no fairness.
         ["./a.out", "-E", "-n", f"-m{MAX_SEARCH_DEPTH}", "-w25"],
     ]
     with tempfile.TemporaryDirectory(prefix="deed-model-") as directory:
-        shutil.copy(MODEL_DIRECTORY / check.model_name, directory)
+        shutil.copy(check.model_path, directory)
         for command in commands:
             result = subprocess.run(
                 command, cwd=directory, capture_output=True, text=True, timeout=TIMEOUT_S

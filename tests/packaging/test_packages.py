@@ -178,5 +178,7 @@ def test_every_test_directory_is_built():
     commands = json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text())
     files = [command["file"] for command in commands]
     for lists in (REPOSITORY_ROOT / "tests").glob("*/CMakeLists.txt"):
-        is_built = any(file.startswith(f"{lists.parent}/") for file in files)
+        batch_directory = BUILD_DIRECTORY / "tests" / lists.parent.name
+        prefixes = (f"{lists.parent}/", f"{batch_directory}/")
+        is_built = any(file.startswith(prefixes) for file in files)
         assert is_built, f"add {lists.parent.name} to the top-level CMakeLists.txt"
