@@ -38,6 +38,9 @@ Only `concurrent_corrections` is declared redundant: a simulated pool has no exc
 `FsckTest.TwoRebuildsCorrectAnOvercountOnce` and the model catch it. The nearest others are those of the first two rows, whose wrong verdicts broke no promise in
 the seeds that ran; `AttemptOracle` holds `src/attempt` to S1-S3 regardless of what its callers tolerate today.
 
+`claim_kept_in_new_generation` is declared redundant too. It needs a lost claim and a split during one delayed try, which 700 seeds of the id scenario did not reach.
+`IdClaimTest.AClaimDoesNotCountInANewGeneration` and the model cover that rule.
+
 ## Result
 
 `./run mutants` at commit 0a1a45b caught all 74 mutants, none of them by a crash: 52 by a promise check or the history checker, 17 by a

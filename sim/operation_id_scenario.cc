@@ -47,9 +47,6 @@ class OperationIdScenario {
     config.options.join_delay = random_.DrawMilliseconds(200ms, 20s);
     config.tuning.sharding.max_shards_per_server = 4;
     config.tuning.sharding.min_split_interval = config.tuning.sharding.load_interval;
-    cluster_.network().SetOptions({.delay_probability = random_.DrawOneOf({0.0, 0.2}),
-                                   .max_delay = 5s,
-                                   .min_delayed_bytes = kContent.size()});
   }
 
   SeedResult Run() {
@@ -60,8 +57,7 @@ class OperationIdScenario {
       RunCalls(random_.DrawDuration(300ms, 2s));
       DisturbNode(random_.DrawElement(nodes_));
     }
-    cluster_.network().SetOptions({});
-    cluster_.scheduler().RunFor(5s);
+    cluster_.scheduler().RunFor(20s);
     ReuseCommittedIds();
     cluster_.scheduler().RunFor(30s);
     CheckAnswers(ListCommittedUses());
@@ -69,8 +65,12 @@ class OperationIdScenario {
   }
 
  private:
-  // Only messages with a part are delayed, so an operation arrives long after its claim.
-  inline static const std::string kContent = std::string(1000, 'x');
+  inline static const std::string kContent = std::string(16'000, 'x');
+
+  void DelayPayloads() {
+    cluster_.network().SetOptions(
+        {.delay_probability = 1, .max_delay = 20s, .min_delayed_bytes = kContent.size()});
+  }
 
   void RunCalls(Duration duration) {
     const TimePoint end_time = cluster_.scheduler().GetTime() + duration;
@@ -82,9 +82,7 @@ class OperationIdScenario {
 
   void StartCall(SimNode& node) {
     if (uses_.empty() || random_.DrawBool(0.4)) {
-      // An id that is ahead of the others may move to a new generation before it has a receipt.
-      const uint64_t lag_ms = random_.DrawBool(0.05) ? 0 : id_lag_ms_;
-      Use& use = AddUse(OperationId::Create(node.runtime().GetWallTimeMs() - lag_ms,
+      Use& use = AddUse(OperationId::Create(node.runtime().GetWallTimeMs() - id_lag_ms_,
                                             node.runtime().GenerateBytes<16>()));
       if (random_.DrawBool(0.2)) {
         use.id = use.id.AlignWith(*use.namespace_names.begin(),
@@ -121,7 +119,8 @@ class OperationIdScenario {
     reporter_.Trace("{} cannot write", server_id);
     cluster_.server().SetFaults(
         {{.methods = {StoreMethod::kPut}, .client = server_id, .error_before_apply = 1}});
-    RunCalls(random_.DrawDuration(100ms, 3s));
+    RunCalls(random_.DrawDuration(30ms, 3s));
+    const std::vector<Use*> delayed_uses = StartDelayedUses(*node);
     const bool crashes = random_.DrawBool(0.7);
     if (crashes) {
       reporter_.Trace("{} crashes", server_id);
@@ -131,10 +130,42 @@ class OperationIdScenario {
     if (crashes) {
       node = &cluster_.StartNode(server_id);
     }
+    if (delayed_uses.size() > 1) {
+      ReuseAndRetry(delayed_uses);
+    }
     if (random_.DrawBool(0.4)) {
       RunCalls(random_.DrawDuration(100ms, 1s));
       ReleaseShards(*random_.DrawElement(nodes_));
     }
+  }
+
+  // These operations arrive long after their claims. Their ids may be ahead of all others, and then
+  // move to a new generation meanwhile.
+  std::vector<Use*> StartDelayedUses(const SimNode& victim) {
+    DelayPayloads();
+    std::vector<Use*> uses;
+    for (const size_t count = random_.DrawOneOf({1, 1, 8}); uses.size() < count;) {
+      if (SimNode& node = *random_.DrawElement(nodes_); &node != &victim) {
+        uses.push_back(&AddUse(node.core().CreateOperationId()));
+        node.tasks().Spawn(Submit(node, *uses.back()));
+      }
+    }
+    cluster_.scheduler().RunFor(10ms);
+    cluster_.network().SetOptions({});
+    return uses;
+  }
+
+  // Each reuse gets its claim, but does not reach its home before the retry of the first use.
+  void ReuseAndRetry(const std::vector<Use*>& uses) {
+    DelayPayloads();
+    for (const bool is_reuse : {true, false}) {
+      for (Use* use : uses) {
+        SimNode& node = *random_.DrawElement(nodes_);
+        node.tasks().Spawn(Submit(node, is_reuse ? AddUse(use->id) : *use));
+      }
+      cluster_.scheduler().RunFor(random_.DrawDuration(300ms, 1s));
+    }
+    cluster_.network().SetOptions({});
   }
 
   void ReleaseShards(SimNode& node) {

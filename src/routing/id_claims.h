@@ -1,5 +1,5 @@
 // The claims of an operation id (S48). A claim is an abort with the digest of the operation, in a
-// shard that is not its home shard. See journal/operation-ids.md.
+// shard that is not its home shard. See journal/claim-lease.md.
 #pragma once
 
 #include <map>

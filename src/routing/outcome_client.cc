@@ -77,7 +77,8 @@ Task<Result<Outcome>> OutcomeClient::FollowClaims(OperationRequest request, bool
       name = *std::move(home);
       continue;
     }
-    if (reply.code() != pb::Reply::OK && !id.PermitsHome(name)) {
+    // Below the horizon, the namespace may have had a claim.
+    if (reply.code() == pb::Reply::NO_RECEIPT && !id.PermitsHome(name)) {
       co_return MakeOtherHomeError(id, request.home_namespace);
     }
     Outcome outcome = DecodeOutcome(id, name, reply);

@@ -313,6 +313,22 @@ TEST_F(IdClaimTest, APlainIdWaitsForOneWriteInASplitNamespace) {
   EXPECT_LT(MeasurePublishes(/*has_plain_ids=*/true), 1.2 * aligned_latency);
 }
 
+TEST_F(IdClaimTest, AClaimDoesNotCountInANewGeneration) {
+  sim::SimNode& node = GetNode();
+  NodeComponents& components = node.core().components();
+  EncodedTransaction encoded = *EncodeTransaction({Remove{"a", "part"}, Remove{"t", "part"}});
+  encoded.operation.set_operation_id(std::string(ViewBytes(CreateId().bytes)));
+  ShardMapCache maps;
+  IdClaims claims({node.runtime(), maps, components.sender, components.sharded_reader},
+                  encoded.home, encoded.operation, {"t"});
+  ASSERT_TRUE(node.Run(claims.Acquire(node.runtime().GetTime() + 10s)).ok());
+  EXPECT_TRUE(claims.AreComplete());
+  pb::ShardMap map;
+  map.add_generations()->set_shard_count(3);
+  maps.Update("t", map);
+  EXPECT_FALSE(claims.AreComplete());
+}
+
 TEST_F(IdClaimTest, AHandoverCausesNoFence) {
   Split("t");
   MeasurePublishes(/*has_plain_ids=*/true);

@@ -59,6 +59,24 @@ TEST(LivePartTest, RetriesWaitsAndAbortsFindThePartsOfAllShards) {
   }
 }
 
+TEST(LivePartTest, AnExpiredClaimGivesNoErrorAndNoFalseHome) {
+  sim::Cluster cluster;
+  cluster.default_config().options.pool_settings.receipt_retention = 20s;
+  sim::SimNode& node = cluster.StartNode("n0");
+  ASSERT_THAT(Publish(node, "b", "part"), IsCommitted());
+  const OperationId id =
+      Commit(node, {{CreatePut(node, "a", "part"), Rename{"b", "part", "part", "c"}}}).operation_id;
+  cluster.scheduler().RunFor(2min);
+  for (const auto method : {&NodeCore::WaitForOperation, &NodeCore::AbortOperation}) {
+    EXPECT_EQ(ExpectOutcome(node.Run((node.core().*method)({"b", id}))).reason,
+              Reason::kBelowHorizon);
+    const Outcome outcome = ExpectOutcome(node.Run((node.core().*method)({"c", id})));
+    EXPECT_THAT(outcome, IsCommitted());
+    EXPECT_EQ(outcome.home_namespace, "");
+    EXPECT_EQ(ExpectOutcome(node.Run((node.core().*method)({"a", id}))).home_namespace, "a");
+  }
+}
+
 TEST(LivePartTest, ReportedHorizonSurvivesACrashOfTheLeader) {
   sim::Cluster cluster;
   NodeOptions& options = cluster.default_config().options;
