@@ -58,3 +58,12 @@ Version 0.4.0 and the new code ran alternately, three times each, against one em
 | 12 of 8 files of 12 MiB | 4.5, 4.9 | 1.0, 0.9 | 6.0, 4.5 | 3.3, 3.2 | 9.5, 8.2 |
 | One file of 1,200 MiB | 4.9, 4.2 | 0.9, 0.9 | 6.3, 6.2 | 4.7, 4.0 | 10.4, 10.0 |
 
+The port alone was up to 9% slower for the first two shapes, although it used less CPU time. Two changes then each saved one round trip per part. An import reads a name and its marker
+concurrently, which affects the first three columns. A backup lists its staged parts once instead of resolving each, which affects the last. The second comparison had a load average of 45.
+
+| Parts | Import | Repetition | Import from S3 | Export | Backup |
+|---|---|---|---|---|---|
+| 10,000 of 10 files of 1 KiB | 15.8, 13.3 | 8.1, 5.6 | 18.7, 16.7 | 6.9, 6.8 | 23.7, 21.3 |
+| 600 of 2.2 MB | 8.9, 7.2 | 2.4, 1.8 | 8.5, 8.9 | 4.4, 4.4 | 13.8, 12.8 |
+
+Copying the 10,000 markers of the first shape added 0.5 s to its backup. A backup without changes took 5.7 and 5.8 s for the first shape, and 5.4 and 6.5 s for the second. That difference was not explained.

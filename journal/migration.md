@@ -8,7 +8,7 @@ checked its source, or kept one instant of a table.
 ## Design
 
 - **A thread for each part, on the public library.** A part costs three or four round trips, so 256 run at once, within a bound on their
-  bytes. A migration is not the critical path, and blocking code needed no second implementation of uploads.
+  bytes. A migration is not the critical path, and blocking code needed no second implementation of uploads. Version 0.5.0 [replaced the threads](backup.md#on-the-injected-runtime).
 - **The import's state is the namespace.** The operation id of an imported part has a digest of the source's listing in place of its
   random bits. A later run on any machine compares it after one resolve. These alternatives were rejected on paper:
   - A checkpoint file is lost with its machine, and misses a source that changed.

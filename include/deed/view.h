@@ -35,7 +35,9 @@ struct View {
   std::string revision;
   // The view lasts at least this long from the start of the call that opened or renewed it.
   std::chrono::milliseconds lease{};
-  uint64_t renewal_time_ms = 0;  // The leader's wall clock; informational.
+  // The leader's wall clock; informational.
+  uint64_t renewal_time_ms = 0;
+  uint64_t opening_time_ms = 0;
 };
 
 // A drop that RestoreRequest::before can undo.

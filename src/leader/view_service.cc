@@ -52,6 +52,9 @@ pb::Reply PlanRenewalOrRelease(LogSession& session, ShardLeader& shard, const pb
     pb::View& view = *reply.mutable_shard()->add_views() = entry->view;
     change.removed.push_back(entry->part);
     if (step.action() == pb::ViewStep::RENEW) {
+      if (!view.has_opening_time_ms()) {
+        view.set_opening_time_ms(view.time_ms());
+      }
       view.set_time_ms(session.CreateView(shard).time_ms());
       change.added.push_back(CreateViewPart(view));
     }

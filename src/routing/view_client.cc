@@ -53,9 +53,12 @@ pb::RevisionToken GetViewRevision(const std::vector<pb::View>& shard_views) {
 View DecodeView(std::string_view pool_id, const std::string& namespace_name,
                 const std::vector<pb::View>& shard_views) {
   const pb::View& first = shard_views.front();
-  return {namespace_name, EncodeHex(first.id()),
+  return {namespace_name,
+          EncodeHex(first.id()),
           TokenCodec(pool_id, namespace_name).EncodeRevision(GetViewRevision(shard_views)),
-          std::chrono::milliseconds(first.lease_ms()), first.time_ms()};
+          std::chrono::milliseconds(first.lease_ms()),
+          first.time_ms(),
+          first.has_opening_time_ms() ? first.opening_time_ms() : first.time_ms()};
 }
 
 Task<Result<View>> ViewClient::OpenView(OpenViewRequest request, TimePoint deadline) {

@@ -10,7 +10,8 @@ Json EncodeResult(const View& view) {
           {"namespace", view.namespace_name},
           {"revision", view.revision},
           {"lease_ms", view.lease.count()},
-          {"renewal_time_ms", view.renewal_time_ms}};
+          {"renewal_time_ms", view.renewal_time_ms},
+          {"opening_time_ms", view.opening_time_ms}};
 }
 
 Json EncodeResult(const ViewList& list) {

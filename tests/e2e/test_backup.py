@@ -319,6 +319,12 @@ def test_manual_undoes_a_drop_that_the_backup_has_followed(start_cluster, backup
     for command, env in zip(copy_commands, (backup.store.env, source.env), strict=True):
         run_deed(*(values.get(word, word) for word in command), env=env)
     assert read_parts(source.nodes[0], "db.events") == parts
+    (renewed,) = run_json(backup, "view", "ls", "db.events")["views"]
+    assert view["opening_time_ms"] == renewed["opening_time_ms"] < renewed["renewal_time_ms"]
+
+    source.run_deed("rm", "db.events", "part_000000")  # As a merge does.
+    run_deed(*(values.get(word, word) for word in copy_commands[-1]), env=source.env, exit_code=1)
+    assert "part_000000" not in source.nodes[0].list_names("db.events")
 
 
 def test_undo_period_of_zero_keeps_no_state(cluster, namespace, backup):

@@ -12,6 +12,7 @@ class View:
     revision: str
     lease_ms: int
     renewal_time_ms: int
+    opening_time_ms: int = 0
 
 
 @dataclass(frozen=True)
