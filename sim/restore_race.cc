@@ -13,7 +13,8 @@
 namespace deed::sim {
 namespace {
 
-constexpr std::array kRacedNames{"a1", "a2", "b1", "b2"};
+// A later call for "b" can finish while a call for all names is still among those with "a".
+constexpr std::array kRacedNames{"a1", "a2", "a3", "a4", "a5", "a6", "b1", "b2"};
 constexpr const char* kNameOfSecondState = "b3";  // It replaces the last of them.
 
 class RestoreRace {
@@ -65,7 +66,7 @@ class RestoreRace {
       DEED_CO_ASSIGN_OR_RETURN(calls_.emplace_back(), co_await CreateState(kNameOfSecondState));
     }
     for (RestoreRequest& call : calls_) {
-      call.prefix = has_two_states_ ? "" : random_.DrawOneOf({"", "", "a", "b"});
+      call.prefix = has_two_states_ ? "b" : random_.DrawOneOf({"", "", "", "a", "b", "b"});
       if (calls_.size() == 1 || random_.DrawBool(0.5)) {
         call.call_id = node_.core().CreateOperationId();
         call.restarts = random_.DrawBool(0.2);
@@ -82,6 +83,7 @@ class RestoreRace {
   }
 
   // Like a client, it continues after a truncated reply, and repeats an abandoned request.
+  // Some calls end after their first request, and leave the rest to another one.
   Task<Status> RunCall(RestoreRequest request) {
     co_await Sleep(node_.runtime(), random_.DrawDuration(1ms, 500ms));
     const int64_t start_ns = context_.reporter.TakeTimestamp();
@@ -89,7 +91,8 @@ class RestoreRace {
       co_await Sleep(node_.runtime(), random_.DrawDuration(10ms, 3s));
       co_return co_await node_.StageFiles({});
     };
-    for (int request_count = 0; request_count < 10; ++request_count) {
+    const int max_request_count = calls_.size() > 1 && random_.DrawBool(0.4) ? 1 : 12;
+    for (int request_count = 0; request_count < max_request_count; ++request_count) {
       const std::optional<Result<RestoreProgress>> reply = co_await RunWithDeadline(
           node_.runtime(),
           RestoreParts(node_.runtime(), node_.core(), stage_part, request,
@@ -148,7 +151,8 @@ class RestoreRace {
         std::ignore = co_await Commit(
             {random_.DrawBool(0.5)
                  ? Mutation(Rename{target_, name, fmt::format("{}-merge{}", name, count)})
-                 : Drop{target_, name.substr(0, has_only_whole_drops_ ? 0 : 1),
+                 : Drop{target_,
+                        name.substr(0, has_only_whole_drops_ ? 0 : random_.DrawInteger(1, 2)),
                         random_.DrawBool(0.5)}});
         --count;
       }

@@ -17,5 +17,7 @@ read at the commit. Clones of a stated version do not count, so restores lock no
 | Lock every source | Rejected. A single clone would take three writes instead of one, and gains nothing. |
 
 **Cost.** Such a transaction takes two phases even if it has one target, and needs a leader for each source. A snapshot in it stops the writes of its source until it is resolved.
+In a model-run test, snapshots of two tables with 100,000 parts of 40 files each took 12 s instead of 3 s, and blocked a writer for 6.8 s instead of 0.03 s. With 600,000 parts they took
+21 to 44 s, and blocked it for 16 s. Locking only to open a view of each source, and copying from those, would avoid that and is untried.
 
 **Tests.** `CopySourceTest`, `model/copy_sources.pml`, and `TransactionOracle`, which now compares these copies with their sources at the commit.
