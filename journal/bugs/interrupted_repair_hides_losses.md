@@ -8,9 +8,13 @@
 
 **Fix.** `RepairOptions::on_discard` precedes each discard, and the command prints the loss to standard error there.
 
-**Rejected.** The logger drops lines while its reader is slow. A stored list would need a new kind of object, and a rule for when
-it counts as read.
+That still lost the list together with the terminal. Since 0.5.0, the repair also stores it under `losses/` first (S107). Every repair reports those lists, and one
+that discards deletes them as its last step, after it has printed them.
 
-**Cost.** A discarded loss is printed twice.
+**Rejected.** The logger drops lines while its reader is slow. One register would be rewritten for each of up to a million losses. A list that is never deleted would keep
+the names of erased parts.
 
-**Test.** `InterruptedDiscardHasAnnouncedWhatItsRepetitionDoesNotList` in `tests/repair/lost_records_test.cc`.
+**Cost.** A discarded loss is printed twice. A stored loss is also listed if the discard did not follow.
+
+**Test.** `InterruptedDiscardHasAnnouncedWhatItsRepetitionDoesNotList` in `tests/repair/lost_records_test.cc`, and
+`InterruptedDiscardTest`, which crashes a repair at each of its writes.

@@ -16,4 +16,11 @@ After `deed repair --discard-lost`, neither part exists. The repair lists both n
 
 Storing each share in all shards would only make this take one more lost object, at the price of writing every payload several times.
 
-**Test.** The script, and `LostRecordsTest.KnownBugDiscardLeavesARenamedPartInNeitherNamespace`. Both are expected to fail.
+**Mitigation (S108).** Such a discard needs `--divide-transactions`, and first copies the removed parts into `.deed-lost`. That changes no table.
+
+- Binding the old manifest would be cheaper, but a round may have condemned its objects, and a delayed DELETE would then destroy a bound part. So the bytes are uploaded again.
+- The first version copied only what an intact resolution had removed. A new simulator scenario lost the part in 7 of 470 seeds. Four passed once the parts of decided,
+  unresolved intents were copied. The other three passed once the partner links identified a share that no remaining record names.
+- A check in the damage scenario was tried first, but none of 1,500 seeds reached a copy, since it damages only one object.
+
+**Test.** The script is expected to fail. `DiscardTest` covers the mitigation.

@@ -56,7 +56,9 @@ def run_case(lost_namespace):
             kill_node(process)
         for key in lost_keys:
             deployment.send_store_request("DELETE", key)
-        exit_code, report = deployment.run_json("repair", "--discard-lost", "--timeout", "3")
+        exit_code, report = deployment.run_json(
+            "repair", "--discard-lost", "--divide-transactions", "--timeout", "3"
+        )
         require(exit_code == 0 and report["losses"], f"the repair gave {report}")
         node = deployment.start_node("reader")
         owners = [name for name in nodes if "part" in list_parts(node, name)]

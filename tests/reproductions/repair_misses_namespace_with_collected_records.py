@@ -67,7 +67,9 @@ with OperatorDeployment() as deployment:
     deployment.set_faults([])
     for key in (publish_keys if IS_CONTROL else rename_keys)["target"]:
         deployment.send_store_request("DELETE", key)
-    exit_code, report = deployment.run_json("repair", "--discard-lost", "--timeout", "3")
+    exit_code, report = deployment.run_json(
+        "repair", "--discard-lost", "--divide-transactions", "--timeout", "3"
+    )
     require(exit_code == 0 and report["losses"], f"the repair gave {report}")
 
 listed_names = sorted({loss["namespace"] for loss in report["losses"]})

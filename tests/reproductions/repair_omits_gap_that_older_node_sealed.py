@@ -2,7 +2,7 @@
 """A repair reports lost records, and discards them only with --discard-lost.
 
 All three zonal buckets lose slots 5 to 58 of a log. A node of 0.3.0 (in DEED_FORMAT_3_BIN_DIR)
-takes the table over. With --control, this build tries the takeover.
+takes the table over before the upgrade. With --control, this build tries the takeover.
 """
 
 import json
@@ -18,13 +18,13 @@ from _log import (
     send_directory_request,
     stop_node,
 )
-from _older_node import start_older_node
+from _older_node import run_older_command, start_older_node
 
 with LogDeployment() as deployment:
-    stop_node(deployment.start_node("writer"))
-    deployment.run_checked_command("zonal", "enable", *ZONAL_BUCKETS)
-    deployment.run_checked_command("gc", "pause")  # A round would retire the sealed log.
-    writer = deployment.start_node("writer")
+    stop_node(start_older_node(deployment, "writer"))
+    run_older_command(deployment, "zonal", "enable", *ZONAL_BUCKETS)
+    run_older_command(deployment, "gc", "pause")  # A round would retire the sealed log.
+    writer = start_older_node(deployment, "writer")
     for index in range(60):
         require_setup(publish_part(writer, "t", f"p{index}", b"x")[0] == 200, "a publish failed")
     log_id = get_status(writer)["log_id"]
@@ -40,6 +40,7 @@ with LogDeployment() as deployment:
     print("publish after the loss:", publish_part(successor, "t", "later", b"x")[0])
     print("read of the part in the intact last slot:", read_part(successor, "t", "p59")[0])
     stop_node(successor)
+    stop_node(deployment.start_node("upgrader"))
     require_setup(deployment.run_command("fsck").returncode != 0, "fsck has found no gap")
     repair = deployment.run_command("repair", "--json", "--timeout", "3")
     print(f"deed repair: exit code {repair.returncode}: {repair.stdout}")
