@@ -119,7 +119,7 @@ class UpgradeScenario {
   void PauseAtStoreEvent(SimNode& node, uint64_t max_event_count) {
     node.store().SetInterceptor(
         [&node, count = random_.DrawInteger(1, max_event_count)](const StoreEvent&) mutable {
-          if (count > 0 && --count == 0) {
+          if (--count == 0) {
             node.runtime().Pause();
           }
           return Duration(node.runtime().is_paused() ? 1 : 0);

@@ -42,7 +42,7 @@ Status PeerVerifier::CheckVersion(const pb::Process& process) const {
   if (process.format_version() >= own_version) {
     return {};
   }
-  pool_.runtime.Count<"peer.foreign_processes">();
+  pool_.runtime.Count<"peer.earlier_versions">();
   return MakeError(StatusCode::kUnavailable,
                    "process {:016x} has a format version below {}, which the pool requires",
                    process.id(), own_version);
