@@ -13,6 +13,7 @@
 #include "sim/cluster/cluster.h"
 #include "sim/random_source.h"
 #include "sim/reporter.h"
+#include "sim/stored_message.h"
 #include "zonal/zonal_config.h"
 
 namespace deed::sim {
@@ -58,7 +59,25 @@ class UpgradeScenario {
     const bool is_fenced = change.key == kCollectorStateKey || change.key.starts_with("members/");
     reporter_.Check(!is_upgraded_ || !is_old || !is_fenced, "S105: {} writes {} after the upgrade",
                     change.client, change.key);
-    is_upgraded_ |= change.key == kPoolKey && !is_old;
+    if (!is_upgraded_) {
+      RecordLogs(change);
+      is_upgraded_ = change.key == kPoolKey && !is_old;
+      reporter_.Check(!is_upgraded_ || std::ranges::includes(fenced_logs_, registered_logs_),
+                      "S106: the upgrade has not fenced a registered log");
+    }
+  }
+
+  void RecordLogs(const AppliedChange& change) {
+    const auto get_value = [&] { return DecodeOrAbort<pb::Register>(change.body).value(); };
+    if (change.key.starts_with("members/")) {
+      const auto shard = ParseOrAbort<pb::MemberShard>(get_value());
+      for (const pb::Member& member : shard.members()) {
+        registered_logs_.insert({member.log_id()});
+      }
+    } else if (const std::optional<LogId> log = ParseHeadKey(change.key);
+               log && ParseOrAbort<pb::Head>(get_value()).state() != pb::Head::OPEN) {
+      fenced_logs_.insert(*log);
+    }
   }
 
   SimNode& AddNode(std::string name, NodeMode mode) {
@@ -110,6 +129,7 @@ class UpgradeScenario {
   }
 
   Task<> StartAndRunWriter(SimNode& node) {
+    co_await Sleep(node.runtime(), random_.DrawOneOf({0s, 0s, 2s, 4s}));
     if ((co_await node.Start()).ok()) {
       co_await RunWriter(node);
     }
@@ -218,6 +238,8 @@ class UpgradeScenario {
   SimNode* old_reader_ = nullptr;
   SimNode* lagging_node_ = nullptr;
   NameSet acknowledged_;
+  std::set<LogId> registered_logs_;
+  std::set<LogId> fenced_logs_;
   bool is_upgraded_ = false;
 };
 
