@@ -29,7 +29,13 @@ A later release that wants a rolling upgrade can run with the pool's version, wh
 
 `bench/operations/measure_upgrade.py` ran all nodes and the emulator's `s3` model on one shared 32-core machine. Each row is one run, from 0.4.0.
 
-@TABLE@
+| 300 nodes of 0.4.0, with 90 segments each | First node ready | Last node ready |
+|---|---|---|
+| Stopped with SIGTERM; 300 tables | 4.8 s | 12.8 s |
+| Killed; 300 tables | 14.6 s | 25.9 s |
+| Killed; 9,000 tables | 12.7 s | 22.7 s |
+
+The target was 30 s. The load average was 35 to 114, partly from other work. Ten killed nodes were ready after 2.8 s. In each run, exactly one node ran the upgrade.
 
 ## Wrong guesses
 
