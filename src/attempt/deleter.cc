@@ -8,6 +8,7 @@
 
 #include "attempt/requests.h"
 #include "attempt/slot_router.h"
+#include "attempt/store_controller.h"
 #include "runtime/task_scope.h"
 
 namespace deed {

@@ -5,11 +5,9 @@
 #include <bit>
 #include <memory>
 
-#include "attempt/hedge_limit.h"
 #include "attempt/latency_tracker.h"
 #include "attempt/pool_guard.h"
-#include "attempt/retry_budget.h"
-#include "attempt/store_controller.h"
+#include "attempt/request_context.h"
 #include "attempt/store_delay.h"
 #include "attempt/wall_clocks.h"
 #include "format/ids.h"
@@ -19,21 +17,17 @@
 
 namespace deed {
 
+// Nearly every source includes this header, so it only declares the controllers.
+struct RequestBudgets;
 class SlotRouter;
+class StoreController;
+std::shared_ptr<RequestBudgets> CreateRequestBudgets();
+std::shared_ptr<StoreController> CreateStoreController(Runtime& runtime);
 
 // The state that the requests of one kind share.
 struct RequestPolicy {
-  void RecordFirstTransmission(size_t size_bytes) {
-    retry_budget.RecordFirstTransmission(size_bytes);
-    large_hedge_budget.RecordFirstTransmission(size_bytes);
-  }
   LatencyTracker latency;
-  RetryBudget retry_budget{8};
-  // Separate, so that hedges for latency leave the budget for errors intact.
-  RetryBudget early_hedge_budget{5};
-  // For large bulk transfers, which a full link can delay before their first progress.
-  RetryBudget large_hedge_budget{12, 2};
-  HedgeLimit unanswered_hedges{};
+  std::shared_ptr<RequestBudgets> budgets = CreateRequestBudgets();
 };
 
 // A node's access to its pool: the injected interfaces, and what it has learned about the store.
@@ -78,7 +72,7 @@ struct PoolAccess {
   ObjectStore& store;  // Only src/attempt calls it.
   // Shared by all accesses of one process.
   std::shared_ptr<PoolGuard> guard = std::make_shared<PoolGuard>();
-  std::shared_ptr<StoreController> controller = std::make_shared<StoreController>(runtime);
+  std::shared_ptr<StoreController> controller = CreateStoreController(runtime);
   std::shared_ptr<CpuLoad> cpu_load = std::make_shared<CpuLoad>();
   SlotRouter* slot_router = nullptr;  // Without it, each key is in `store` alone.
   bool is_background = false;

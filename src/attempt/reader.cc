@@ -5,8 +5,10 @@
 #include <vector>
 
 #include "attempt/corruption_detector.h"
+#include "attempt/request_budgets.h"
 #include "attempt/requests.h"
 #include "attempt/slot_router.h"
+#include "attempt/store_controller.h"
 #include "attempt/transfer_set.h"
 #include "format/zonal_keys.h"
 #include "runtime/backoff.h"
@@ -33,7 +35,7 @@ class HedgedRead {
   // A read that its caller cancels early shows nothing about the store.
   ~HedgedRead() {
     if (is_answered_ || runtime_.GetTime() < creation_time_ + kMinStallDuration) {
-      policy_.unanswered_hedges.Release(hedge_count_);
+      policy_.budgets->unanswered_hedges.Release(hedge_count_);
     }
   }
 
@@ -43,7 +45,7 @@ class HedgedRead {
         Permit permit,
         co_await AcquirePermit(pool_, limiter_, context_, request_.traffic_class, first_try_time));
     const TimePoint start_time = runtime_.GetTime();
-    policy_.RecordFirstTransmission(size_bytes_);
+    policy_.budgets->RecordFirstTransmission(size_bytes_);
     primary_.Spawn(SendCopy(std::move(permit)));
     co_await reply_.RunUntilReady(SendHedges());
     Result<GetReply> result = co_await reply_.Take();
@@ -70,7 +72,7 @@ class HedgedRead {
            time = transfers_.GetStallTime(delay)) {
         co_await SleepUntil(time);
       }
-      if (!co_await policy_.unanswered_hedges.Acquire(runtime_, 1, context_.deadline)) {
+      if (!co_await policy_.budgets->unanswered_hedges.Acquire(runtime_, 1, context_.deadline)) {
         co_return false;
       }
       ++hedge_count_;
@@ -92,7 +94,7 @@ class HedgedRead {
         hedges_.Spawn(SendCopy(*std::move(permit)));
       } else {
         --hedge_count_;
-        policy_.unanswered_hedges.Release(1);
+        policy_.budgets->unanswered_hedges.Release(1);
       }
     }
   }

@@ -1,5 +1,6 @@
 #include "attempt/requests.h"
 
+#include "attempt/store_controller.h"
 #include "runtime/backoff.h"
 
 namespace deed {

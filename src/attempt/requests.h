@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "attempt/pool_access.h"
+#include "attempt/retry_budget.h"
+#include "attempt/store_controller.h"
 #include "base/errors.h"
 
 namespace deed {

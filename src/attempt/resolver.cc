@@ -4,8 +4,10 @@
 #include <utility>
 
 #include "attempt/corruption_detector.h"
+#include "attempt/request_budgets.h"
 #include "attempt/requests.h"
 #include "attempt/slot_router.h"
+#include "attempt/store_controller.h"
 #include "attempt/transfer_set.h"
 #include "base/errors.h"
 #include "format/zonal_keys.h"
@@ -37,7 +39,7 @@ class Resolution {
       pool_.delay.RecordAnswer(start_time_, runtime_.GetTime());
     }
     // Twice, so that the copies in flight double with each round trip after an outage.
-    policy_.unanswered_hedges.Release(2 * overdue_count_);
+    policy_.budgets->unanswered_hedges.Release(2 * overdue_count_);
     // The wait for an outage to end is not the store's latency. As a sample, it would postpone
     // hedges and flushes by seconds once the store is back.
     policy_.latency.Record(std::min(runtime_.GetTime() - start_time_,
@@ -51,7 +53,7 @@ class Resolution {
   Task<Status> SendUntilDeadline() {
     DEED_CO_RETURN_IF_ERROR(co_await TransmitWithPermit(std::nullopt));
     start_time_ = runtime_.GetTime();
-    policy_.RecordFirstTransmission(size_bytes_);
+    policy_.budgets->RecordFirstTransmission(size_bytes_);
     if (attempt_.is_repeated) {
       co_await HedgeEarly();
     }
@@ -88,14 +90,14 @@ class Resolution {
 
   // The delay counts from the start, like the latencies from which it is derived.
   Task<> HedgeEarly() {
-    policy_.early_hedge_budget.RecordFirstTransmission(size_bytes_);
+    policy_.budgets->early_hedge_budget.RecordFirstTransmission(size_bytes_);
     const TimePoint time = start_time_ + policy_.latency.GetEarlyHedgeDelay(size_bytes_);
     if (!co_await failed_.WaitUntil([this] { return has_new_failure_; },
                                     std::min(time, context_.deadline)) &&
         !transfers_.IsTransferring() && runtime_.GetTime() < context_.deadline &&
         !attempt_.is_repeated() && !pool_.cpu_load->IsScarce(runtime_.GetTime())) {
       StartSpareReadBack();
-      if (TransmitSpareCopy(policy_.early_hedge_budget)) {
+      if (TransmitSpareCopy(policy_.budgets->early_hedge_budget)) {
         runtime_.Count<"attempt.early_hedges">();
       }
     }
@@ -146,7 +148,7 @@ class Resolution {
         co_return last_error_;
       }
       DEED_CO_RETURN_IF_ERROR(co_await TransmitWithPermit(start_time_));
-    } else if (!TransmitSpareCopy(has_failed ? policy_.retry_budget
+    } else if (!TransmitSpareCopy(has_failed ? policy_.budgets->retry_budget
                                              : transfers_.SelectHedgeBudget(policy_))) {
       co_return Status();
     }
@@ -158,11 +160,11 @@ class Resolution {
   // deadline, or if an earlier copy has made progress during the wait.
   Task<bool> WaitForHedgeLimit() {
     const int count = HedgeLimit::GetWriteCount(size_bytes_);
-    if (!co_await policy_.unanswered_hedges.Acquire(runtime_, count, context_.deadline)) {
+    if (!co_await policy_.budgets->unanswered_hedges.Acquire(runtime_, count, context_.deadline)) {
       co_return false;
     }
     if (transfers_.GetStallTime(hedge_schedule_.initial_delay()) > runtime_.GetTime()) {
-      policy_.unanswered_hedges.Release(count);
+      policy_.budgets->unanswered_hedges.Release(count);
       co_return false;
     }
     overdue_count_ += count;

@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "attempt/pool_access.h"
+#include "attempt/request_budgets.h"
+#include "attempt/store_controller.h"
 #include "runtime/transfer_progress.h"
 #include "store/object_store.h"
 
@@ -67,7 +69,7 @@ class TransferSet {
   }
 
   RetryBudget& SelectHedgeBudget(RequestPolicy& policy) const {
-    return is_large_bulk_ ? policy.large_hedge_budget : policy.retry_budget;
+    return is_large_bulk_ ? policy.budgets->large_hedge_budget : policy.budgets->retry_budget;
   }
 
  private:

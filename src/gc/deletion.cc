@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "attempt/deleter.h"
+#include "attempt/store_controller.h"
 #include "data/damaged_blobs.h"
 #include "gc/condemnation.h"
 #include "gc/pool_periods.h"

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "attempt/deleter.h"
+#include "attempt/store_controller.h"
 #include "base/logging.h"
 #include "format/keys.h"
 #include "gc/erasure_summary.h"

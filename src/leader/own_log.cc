@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "attempt/store_controller.h"
 #include "base/logging.h"
 #include "base/names.h"
 #include "format/keys.h"

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "attempt/reader.h"
+#include "attempt/store_controller.h"
 #include "format/keys.h"
 #include "zonal/zonal_log.h"
 

@@ -8,6 +8,7 @@
 
 #include "attempt/listing.h"
 #include "attempt/register.h"
+#include "attempt/store_controller.h"
 #include "format/keys.h"
 #include "log/checkpoint.h"
 #include "log/log_evidence.h"

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "attempt/resolver.h"
+#include "attempt/store_controller.h"
 #include "base/errors.h"
 #include "format/wire.h"
 #include "log/segment_copy.h"

@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "attempt/store_controller.h"
 #include "base/names.h"
 #include "catalog/internal_parts.h"
 #include "catalog/queries.h"

@@ -6,6 +6,7 @@
 #include <array>
 #include <utility>
 
+#include "attempt/store_controller.h"
 #include "base/errors.h"
 #include "base/names.h"
 

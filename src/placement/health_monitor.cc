@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "attempt/store_controller.h"
 #include "base/logging.h"
 #include "runtime/combinators.h"
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "attempt/replacement.h"
+#include "attempt/store_controller.h"
 #include "base/names.h"
 #include "log/checkpoint.h"
 #include "replica/marker_snapshot.h"

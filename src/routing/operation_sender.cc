@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "attempt/store_controller.h"
 #include "catalog/queries.h"
 #include "format/shard_name.h"
 #include "routing/outcome_fanout.h"

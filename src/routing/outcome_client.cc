@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "attempt/register.h"
+#include "attempt/store_controller.h"
 #include "base/names.h"
 #include "format/collector.pb.h"
 #include "format/keys.h"

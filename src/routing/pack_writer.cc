@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "attempt/store_controller.h"
 #include "base/errors.h"
 #include "runtime/combinators.h"
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "attempt/store_controller.h"
 #include "catalog/queries.h"
 #include "format/envelope.h"
 #include "format/wire.h"

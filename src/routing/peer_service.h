@@ -8,6 +8,8 @@
 
 namespace deed {
 
+class StoreController;
+
 // Decodes and validates the requests of other nodes, and passes them to the Executor.
 class PeerService {
  public:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "attempt/store_controller.h"
 #include "data/staged_upload.h"
 #include "format/shard_name.h"
 #include "format/size_limits.h"

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "attempt/store_controller.h"
 #include "base/errors.h"
 #include "base/names.h"
 #include "data/part_locations.h"

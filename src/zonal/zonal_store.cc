@@ -7,6 +7,7 @@
 #include "attempt/reader.h"
 #include "attempt/register.h"
 #include "attempt/replacement.h"
+#include "attempt/store_controller.h"
 #include "format/keys.h"
 #include "zonal/cleanup.h"
 #include "zonal/fan_out.h"

@@ -6,6 +6,8 @@
 #include "attempt/deleter.h"
 #include "attempt/reader.h"
 #include "attempt/register.h"
+#include "attempt/retry_budget.h"
+#include "attempt/store_controller.h"
 #include "runtime/combinators.h"
 #include "tests/attempt/store_fixture.h"
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "attempt/reader.h"
+#include "attempt/store_controller.h"
 #include "base/errors.h"
 #include "base/names.h"
 #include "cli/migration/sources.h"
