@@ -52,7 +52,8 @@ bool ViolatesDropFence(const pb::DropFence& fence, uint32_t shard_number,
                        const pb::Timeline& timeline, const pb::Scope& scope) {
   const uint64_t fence_index = GetFenceIndex(fence, shard_number);
   const pb::DropHistory& drops = timeline.drops();
-  for (int entry = drops.indexes_size(); entry-- > 0 && drops.indexes(entry) > fence_index;) {
+  for (int entry = drops.indexes_size() - 1; entry >= 0 && drops.indexes(entry) > fence_index;
+       --entry) {
     const auto is_dropped = [digest = drops.prefix_digests(entry)](const std::string& name) {
       return HasPrefixWithDigest(name, digest);
     };
