@@ -33,9 +33,10 @@ A later release that wants a rolling upgrade can run with the pool's version, wh
 |---|---|---|
 | Stopped with SIGTERM; 300 tables | 4.8 s | 12.8 s |
 | Killed; 300 tables | 14.6 s | 25.9 s |
+| The same, at a load average of 156 | 15.3 s | 35.8 s |
 | Killed; 9,000 tables | 12.7 s | 22.7 s |
 
-The target was 30 s. The load average was 35 to 114, partly from other work. Ten killed nodes were ready after 2.8 s. In each run, exactly one node ran the upgrade.
+The target was 30 s, and the run at a load average of 156, on a later commit, missed it. The upgrade itself ends before the first node is ready. Otherwise the load average was 35 to 114, partly from other work. Ten killed nodes were ready after 2.8 s. In each run, exactly one node ran the upgrade.
 
 ## Wrong guesses
 
