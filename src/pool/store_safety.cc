@@ -10,6 +10,7 @@
 #include "attempt/requests.h"
 #include "base/errors.h"
 #include "base/logging.h"
+#include "base/names.h"
 #include "pool/bucket_checks.h"
 #include "pool/probe_objects.h"
 #include "runtime/backoff.h"
