@@ -187,9 +187,13 @@ void Submitter::RecordHorizon(const Call& call, uint64_t horizon_ms) {
   }
   // An id at the horizon itself would fall below it with the horizon's next step. An id that is
   // ahead of both clocks would spread a wrong horizon to other namespaces.
-  min_timestamp_ms_ = std::max(
-      min_timestamp_ms_.load(),
-      std::min(horizon_ms + settings_.receipt_retention_ms(), pool_.clocks.GetMaxTimeMs()));
+  // The horizon may lag by more than the retention period, so a clock below it yields to the
+  // store's.
+  const uint64_t timestamp_ms = runtime_.GetWallTimeMs() < horizon_ms
+                                    ? UINT64_MAX
+                                    : horizon_ms + settings_.receipt_retention_ms();
+  min_timestamp_ms_ =
+      std::max(min_timestamp_ms_.load(), std::min(timestamp_ms, pool_.clocks.GetMaxTimeMs()));
 }
 
 Result<Outcome> Submitter::ConvertReply(const Call& call, const pb::Reply& reply) {
