@@ -28,3 +28,4 @@ the path of an old leader, or only the zonal buckets. Or a delayed write that sh
 `deed probe` through a new proxy, before the nodes use it, remains the protection.
 
 **Tests.** `ConditionVerifierTest` in `tests/library/pool_setup_test.cc`, `sim/unsafe_takeover_scenario.cc` and `sim/unsafe_store_check.cc`.
+`LogTest.KnownBugSealReplacesASegmentIfTheStoreTurnsUnsafeAfterItsCheck` is expected to fail.

@@ -60,3 +60,6 @@ have heard of the records. A witness that arrives after the takeover only gets t
 
 **Tests.** `LostEndTest` in `tests/repair/lost_end_test.cc`, and `sim/damage/lost_end_scenario.cc`. Of its first ten seeds, 8, 8 and 1 caught the mutants `witness_ignored`,
 `witnessed_position_not_stored` and `idle_log_writes_nothing`. Of 40 ordinary seeds, 8 caught `unproven_position_sent`.
+`LogTest.KnownBugLostLastSegmentIsTakenForTheEnd` shows the remaining case, and is expected to fail.
+
+**Cost elsewhere.** The rename p99 of `AThousandRenamesPerSecondMoveNoTable` was 501, 505, 493 and 493 ms in seeds 1 to 4, and 496, 495, 493 and 494 ms without the empty segment.
