@@ -67,3 +67,8 @@ concurrently, which affects the first three columns. A backup lists its staged p
 | 600 of 2.2 MB | 8.9, 7.2 | 2.4, 1.8 | 8.5, 8.9 | 4.4, 4.4 | 13.8, 12.8 |
 
 Copying the 10,000 markers of the first shape added 0.5 s to its backup. A backup without changes took 5.7 and 5.8 s for the first shape, and 5.4 and 6.5 s for the second. That difference was not explained.
+
+The single listing was a mistake. With it, `test_commits_of_many_small_parts_finish[backup]` failed in 5 of 10 runs, and without it in none of 14. Version 0.4.0 failed in none of 10.
+The likely reason is that the lookup waits behind the link's queue, and so keeps a new try from adding bytes while [hedges fill that queue](bugs/hedges_multiply_uploads_behind_proxy.md). That was not traced.
+Each try now makes the lookup again, concurrently with the resolve in the source, and 40 of 40 runs passed. At a load average of 100, a backup of 4,000 small parts then took 16.1 and 16.0 s,
+and one of 600 parts of 2.2 MB 17.5 and 15.4 s. A backup without changes was no slower than the old one in that comparison.

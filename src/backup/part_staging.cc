@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <memory>
 #include <optional>
-#include <set>
 #include <utility>
 
 #include "base/errors.h"
@@ -11,6 +10,7 @@
 #include "copy/part_uploader.h"
 #include "copy/verifying_sink.h"
 #include "data/part_locations.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
@@ -37,14 +37,6 @@ class StagingRun {
                   {.on_tick = [this] { return CheckClaimPeriodically(); }}) {}
 
   Task<Result<CopyReport>> StagePlans(std::vector<NamespacePlan>& plans) {
-    const auto add_name = [this](PartInfo info) {
-      previously_staged_names_.insert(std::move(info.name));
-      return Status();
-    };
-    if (!plans.empty()) {
-      DEED_CO_RETURN_IF_ERROR(
-          co_await pool_.VisitParts(kBackupNamespace, {.prefix = kStagedPrefix}, add_name));
-    }
     for (NamespacePlan& plan : plans) {
       DEED_CO_RETURN_IF_ERROR(
           co_await (plan.has_import_markers ? StageImportMarkers(plan) : AddJobs(plan)));
@@ -85,15 +77,17 @@ class StagingRun {
   // Returns false if the part was staged already. It is safe to repeat.
   Task<Result<bool>> StagePart(const std::string& namespace_name, AddedPart& added) {
     const std::string name = GetStagedName(added.version_digest);
-    if (previously_staged_names_.contains(name)) {
-      DEED_CO_ASSIGN_OR_RETURN(const auto staged, co_await pool_.FindPart(kBackupNamespace, name));
-      if (staged) {
-        added.manifest_bytes = CountManifestBytes(*staged);
-        co_return false;
-      }
+    TaskScope lookups(runtime_);
+    const Future<Result<Part>> source_lookup =
+        SpawnFuture(lookups, source_.Resolve(namespace_name, added.name, added.version));
+    // Each try makes this read. With one listing in its place, runs fail on a slow link; see
+    // journal/backup.md.
+    DEED_CO_ASSIGN_OR_RETURN(const auto staged, co_await pool_.FindPart(kBackupNamespace, name));
+    if (staged) {
+      added.manifest_bytes = CountManifestBytes(*staged);
+      co_return false;
     }
-    DEED_CO_ASSIGN_OR_RETURN(const Part part,
-                             co_await source_.Resolve(namespace_name, added.name, added.version));
+    DEED_CO_ASSIGN_OR_RETURN(const Part part, co_await source_lookup.Take());
     // An overlapping run has another claim, and so cannot replace this copy.
     const std::string unverified_name =
         fmt::format("{}.{}.unverified", name, destination_.claim_version());
@@ -142,7 +136,6 @@ class StagingRun {
   const Destination& destination_;
   const NodeClient& pool_ = destination_.pool();
   Runtime& runtime_ = source_.runtime();
-  std::set<std::string> previously_staged_names_;  // They save a round trip for each other part.
   TimePoint next_claim_check_time_ = runtime_.GetTime() + kClaimCheckInterval;
   PartPipeline pipeline_;  // Last, since its jobs use the other members.
 };
