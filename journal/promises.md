@@ -310,3 +310,30 @@ each row is a known issue of the README, or a cost in the changelog.
 | SEC6 | An invalid file keeps only its own previous credentials, so the other files still revoke. | Changed behavior |
 | SEC9 | A reader of a pool with zonal logs needs write access to those buckets, as it did in 0.3.0 (C4). | Corrected manual |
 | TX8, LIB4, ZON3 | Equal files have equal ids except after a concatenate (C5). The last callback of an endless chain is not called (C9). Parts leave zonal buckets after 5 to 7 minutes. | Corrected manual |
+
+## Narrower in 0.5.0
+
+This is a model-run comparison of the changed lines of the manual and the public headers with those of 0.4.0 (e178afc).
+
+| Promise | What 0.5.0 gives | Kind |
+|---|---|---|
+| OUT2 | A process that resumes from a memory snapshot can miss the reuse of a plain id in a split table, until its first write. That is a cost of the claim lease. | Open bug |
+| GW1, GW2, UPG1 | After a direct upgrade from 0.3, a retry of the SDKs for C++ and Rust executes again, or gets 412 from its own first try. Version 0.4.0 prevented both. | Regression, with an upgrade step |
+| GW2, GW7, UPG1 | The retry of a PUT with a checksum, or of a multipart call of 0.2, gets 400 if its first try committed before the upgrade. | Regression, with an upgrade step |
+| SEC4, GC7 | Views need only `read`. Such a token can keep removed bytes stored, make an erasure ask for `--end-views`, and use up the views that a backup needs. | Wider access |
+| ZON2 | By default, leaders answer nothing while two zonal buckets are unreachable. `zonal-fallback` gives the earlier behavior, with X4. | Availability instead of a loss |
+| UPG2 | No rolling upgrade from 0.4 exists. A command does not upgrade a pool in which a server has crashed. | Availability |
+| UPG3 | A paused earlier process may still delete what a round had condemned, rotate the secret, or enable the pool's first zonal logs. | Changed bound |
+| OUT3 | A wait or an abort of an aligned id is a 400 in a namespace that the operation has not reached. The outcome of an aborted plain id names no home. | Refusal instead of a wrong answer |
+| GW1 | A client that shuts down its side of the connection gets 503. | Refusal instead of a late write |
+| GW2 | An identical conditional write of the SDKs for C++ and Rust that is not executed never succeeds. | Refusal instead of two winners |
+| GW6 | A continuation token gets 400 if its instant is lost within `gc-retention`. | Refusal instead of a mixed listing |
+| FEED5, FEED6 | Attributes count toward the 32 MiB of a transaction, which are 8,000 parts with 4 KB each, and toward the memory of followers. | Changed bound |
+| TX5, SH6 | A snapshot in a transaction with another source stops the writes of its source, also if that is not split. | Availability |
+| VIEW4, VIEW6 | A restore refuses a feed revision of a split namespace. After a drop, or in an emptied target, it needs `--restart`. An interrupted restore of 0.4 may not continue. | Refusal instead of duplicate rows |
+| MIG1 | An import into a namespace with parts may need `--first-import`, and one into an emptied namespace `--restart`. An empty selection fails. | Refusal instead of duplicate rows |
+| GC8 | An erasure fails beside an undoable drop, a view, an open upload or a versioned bucket, and by default at its timeout above about 30 million objects. | Refusal instead of a loss or a false success |
+| GC7, BAK5 | A backup keeps removed parts for 24 hours more. | Changed bound |
+| DMG6, DMG7 | A repair deletes its own lists of losses. A discard that may divide a transaction needs `--divide-transactions`. | Refusal instead of a loss |
+| POOL4 | A writer does not start if the store denies it the lifecycle rules. | Refusal instead of a loss |
+| REC2 | A takeover waits for a check of the store, which adds up to 0.15 s on average in the load simulator. | Changed bound |

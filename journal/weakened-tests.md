@@ -1,7 +1,7 @@
 # Review of the weakened tests
 
 This is a model-run review by a reviewer who wrote none of the changes. It covers the checks that changed between 0.3.0 and 88ec309, and
-those that were loosened before 0.3.0. Its last section covers later commits. "Restored" means that the check is now at least as strict as it was. A row without a run rests on reading.
+those that were loosened before 0.3.0. Its last two sections cover later commits. "Restored" means that the check is now at least as strict as it was. A row without a run rests on reading.
 
 ## Changed since 0.3.0
 
@@ -108,3 +108,33 @@ passed seeds 1 to 5. Another read the removed and changed lines from there to df
 `slow_cpu` ends after 20 s, which hides a relapse. With `--duration 90`, the slow node's own callers have a publish p99 of 1.7 to 13.5 s in every
 window from 30 s on, in seeds 1 to 4. No operation stays unresolved, and the goodput is at least 0.995. The simulator of 0.3.0 has it too, with up to 16 s.
 The start coincides with the end of `degraded_duration`, but the cause is not established. It was not tried on real processes.
+
+## Changed since 0.4.0
+
+A model-run review by a reviewer who wrote none of the changes read the removed and changed lines from e178afc to b6b690ce. It built no C++, so
+the verdicts on C++ tests, mutants and models rest on reading. "Follows the manual" means that the check changed with a documented behavior.
+
+| Check | Verdict | Reason or change |
+|---|---|---|
+| Retries of calls that 0.3 has committed: two tests and two scripts (7325b1a0) | **Weakened** | They were deleted because format 4 fences older gateways, but the scripts stop the old node first. Both fail from 0.3.0 to 8005c5ba, one with a lost write. Both pass from 0.4.0. |
+| Retries of multipart calls of 0.2: one test and two scripts | **Weakened**, follows the manual | The test now starts with 0.4.0. From 0.2.0, all three retries get 400. |
+| The expected failures of lost last segments and of an unsafe store | Restored | Both bugs remain in part, but their tests had been replaced with those of the fixed cases. |
+| Three tests of slow links in `LogTest` | Restored | They compared the end with the writer's position instead of a constant. |
+| `test_previous_backup.py` | Restored | No test completed an update that an earlier release had begun. A new one does so for 0.4.0. The deleted case of import markers needs three releases, and passed once. |
+| `test_rolling_replacement.py`, `PeerVersionTest`, the tests and scripts with a running 0.3.0 | Follows the manual | Mixed fleets no longer exist. `test_fencing.py` and `UpgradeTest` require the fence. |
+| `pool-v1` to `pool-v3` | Replaced | The archives of the four releases have the same kinds of objects and more checks. The old archives passed their old test on 8005c5ba, with the new flags of the erasure. |
+| Damage: a listed loss needs no discard after a takeover | As strict | It then requires every acknowledged part and removal, and that no repair has bound the shard first. See [the bug](bugs/damage_oracle_rejects_takeover_from_memory.md). |
+| Damage: a repair may delete lists of losses, and keys under `probe/` are not damaged | Follows the manual | Each discard must be in a stored list. |
+| `divides_transactions` in the damage scenario and the repair tests | As strict | It selects the earlier behavior. `DividesNoTransactionWithoutItsOwnOption` covers the default. The divided transaction remains an expected failure as a script. |
+| The transaction oracle's `IsRefusedAsUnwritten` | Stricter | It excuses only sources that were not checked before. Several sources are now checked at the commit. |
+| The home of an outcome | Follows the manual | It may be empty if the outcome is aborted or lacks evidence. |
+| The gateway's "committed twice" | As strict | It exempts unconditional writes without an id, which only the new workload sends. |
+| `double_zonal_outage`, the `zonal` fault run, `ZonalTest`, the simulator's nodes | Follows the manual | The earlier limits and assertions remain with `zonal-fallback`. The default has further cases. |
+| `dollars` without 5xx replies | As strict | No scenario with a limit on it injects a fault. No existing limit or mark of a scenario changed. |
+| `ReceiptTest`, 5 segments instead of 2 | Follows the manual | The count is still exact (S98). |
+| `test_abandoned_mutation_gets_no_response` | Follows the manual | It accepts only the nine bytes that precede the status. |
+| The routes that a reader may not use | Follows the manual | Views are exempt, and have their own test. Another scope still gets 403. |
+| New flags of erasures, imports and backups in tests and scripts | Follows the manual | The assertions remain. |
+| `.ci/run` | As strict | It runs the same six stages side by side, and fails if any does. |
+| clang-tidy on concatenated sources | As strict | `.clang-tidy` is unchanged, and every source is still part of a main file. |
+| Mutants that quote moved code, `zonal_slot.pml` | As strict | They break the same rules. None was removed. |

@@ -14,3 +14,4 @@ with its digest. The second one found that claim and failed without asking the h
 **Test.** `IdClaimTest.ARejectedReuseDoesNotHideAnOutcomeWithoutClaims`.
 
 **Since 0.5.0.** Format 4 fences the older gateways, so the code for their retries was deleted, with its tests and its script.
+The fence does not cover a first try that committed before the upgrade, so a direct upgrade from 0.2 has the bug again. The changelog has the upgrade step.

@@ -18,3 +18,4 @@ what lets 0.3.0 acknowledge the call of a forked process without executing it.
 **Test.** `test_a_call_executes_once_if_one_try_reaches_version_0_3`, whose second case is expected to fail, and the script of this name, which needs 0.3.0.
 
 **Since 0.5.0.** Format 4 fences the older gateways, so the code for their retries was deleted, with its tests and its script.
+The fence does not cover a first try that committed before the upgrade, so a direct upgrade from 0.3 has the bug again. The changelog has the upgrade step.
