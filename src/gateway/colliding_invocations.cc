@@ -101,7 +101,11 @@ Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
   if (invocation.MayBeRetry()) {  // A live part may have outlasted its receipt.
     DEED_CO_ASSIGN_OR_RETURN(const auto earlier_id,
                              co_await FindEarlierCommit(invocation, mutations));
-    request.has_shared_commit = earlier_id.has_value();
+    // The receipts that version 0.3 has stored have ids without the digests. This is one lookup.
+    const Result<Outcome> older_outcome = co_await service_.WaitForOperation(
+        {home, invocation_->DeriveOperationId(0), std::chrono::milliseconds(0)});
+    request.has_shared_commit =
+        earlier_id || (older_outcome.ok() && older_outcome->kind == OutcomeKind::kCommitted);
   }
   if (!request.has_shared_commit) {
     DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome, co_await CommitWithSharedId(request));

@@ -177,6 +177,21 @@ def test_a_delayed_crt_try_does_not_execute_after_a_refusal(client, tries):
     assert client.get("copy") == b"later"
 
 
+def test_a_conditional_retry_does_not_conflict_with_a_try_that_left_no_marker(client, tries):
+    # Version 0.3 treated each SDK like this one.
+    client.put("key", b"1", tries[0] | IF_ABSENT | {"User-Agent": "Botocore/1.40"})
+    client.request("PUT", "key", b"1", tries[1] | IF_ABSENT).expect(503)
+    client.put("key", b"later")
+    client.request("PUT", "key", b"1", tries[1] | IF_ABSENT).expect(503)
+
+
+def test_a_call_executes_once_if_version_0_3_has_stored_its_receipt(client, tries):
+    client.put("key", b"1", tries[0] | {"User-Agent": "Botocore/1.40"})
+    client.put("key", b"later")
+    status = client.request("PUT", "key", b"1", tries[1]).status
+    assert (status, client.get("key")) == (503, b"later")
+
+
 def test_a_retry_of_other_content_is_another_call(client, tries):
     client.put("key", b"1", tries[0])
     client.put("key", b"2", tries[1])
