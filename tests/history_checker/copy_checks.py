@@ -91,7 +91,8 @@ class CopyGroup:
 
     async def run_copier(self, target_prefix):
         while self.recorder.is_running():
-            await self.check_copies(target_prefix)
+            if not self.recorder.cluster.older_indexes:  # Releases before 0.5 lack this promise.
+                await self.check_copies(target_prefix)
             await self.recorder.wait_between_calls(0.02)
 
     async def run_clients(self):

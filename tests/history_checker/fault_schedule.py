@@ -15,6 +15,7 @@ import urllib.request
 from _log import LogDeployment
 from cluster import API_PORT, ENDPOINT, FIRST_GROUP_ID, PEER_PORT, STORE_PORT, ZONAL_BUCKETS
 from network_cluster import run_script
+from store_damage import remove_object, send_store_request
 
 BROWNOUT_FAULTS = (
     *("drop_reply", "reset_after_apply", "error_after_apply", "error_before_apply", "late_apply"),
@@ -33,13 +34,32 @@ def format_peer_cut(source_index, target_index):
     return f"meta skgid {FIRST_GROUP_ID + source_index} tcp dport {PEER_PORT + target_index} drop"
 
 
-def count_hot_shards(index):
+def get_node_status(index):
     try:
         url = f"http://127.0.0.1:{API_PORT + index}/v1/status"
         with urllib.request.urlopen(url, timeout=0.3) as response:
-            return sum(name.startswith("hot") for name in json.load(response)["led_namespaces"])
+            return json.load(response)
     except (OSError, http.client.HTTPException):
-        return 0
+        return {}
+
+
+def count_hot_shards(index):
+    return sum(name.startswith("hot") for name in get_node_status(index).get("led_namespaces", []))
+
+
+def set_emulator_rules(rules):
+    request = urllib.request.Request(
+        f"{ENDPOINT}/_emulator/faults", json.dumps(rules).encode(), method="PUT"
+    )
+    urllib.request.urlopen(request, timeout=60).read()
+
+
+def delete_bucket(bucket, should_recreate):
+    deployment = LogDeployment.__new__(LogDeployment)  # Only its bucket requests are used.
+    deployment.endpoint = ENDPOINT
+    deployment.delete_zonal_bucket(bucket)
+    if should_recreate:
+        deployment.create_zonal_bucket(bucket)
 
 
 async def pause_process(process, duration_s):
@@ -106,10 +126,7 @@ class FaultSchedule:
     async def send_store_rules(self):
         async with self.store_rules_lock:
             rules = [rule for group in self.store_rules.values() for rule in group]
-            request = urllib.request.Request(
-                f"{ENDPOINT}/_emulator/faults", json.dumps(rules).encode(), method="PUT"
-            )
-            await asyncio.to_thread(lambda: urllib.request.urlopen(request, timeout=60).read())
+            await asyncio.to_thread(set_emulator_rules, rules)
 
     @contextlib.asynccontextmanager
     async def hold_store_rules(self, rules):
@@ -279,6 +296,18 @@ class FaultSchedule:
             [{"client": f"n{index}", "latency_multiplier": 30}], duration_s
         )
 
+    async def inject_missing_object(self, index, duration_s):
+        """Kills the node while an object is missing, and then restores that object."""
+        log_id = (await asyncio.to_thread(get_node_status, index)).get("log_id")
+        if not log_id or index in self.cluster.busy_indexes:
+            return
+        with self.reserve_nodes([index]):
+            objects = await asyncio.to_thread(remove_object, log_id)
+            self.events += [(round(time.time(), 3), "removed", index, key) for key in objects]
+            await self.cluster.restart_node(index, signal.SIGKILL, duration_s)
+            for key, content in objects.items():
+                await asyncio.to_thread(send_store_request, "PUT", key, content)
+
     async def inject_zonal_bucket(self, index, duration_s):
         rules = []
         for bucket in self.random.sample(ZONAL_BUCKETS, self.random.choice([1, 1, 2])):
@@ -293,14 +322,13 @@ class FaultSchedule:
         self.lost_bucket = self.random.choice(ZONAL_BUCKETS)
         client_names = ["command", *(f"n{other}" for other in self.indexes)]
         rule = {"bucket": self.lost_bucket} | UNREACHABLE_RULE
-        deployment = LogDeployment.__new__(LogDeployment)  # Only its bucket requests are used.
-        deployment.endpoint = ENDPOINT
-        async with self.hold_store_rules([rule | {"client": name} for name in client_names]):
+        rules = [rule | {"client": name} for name in client_names]
+        async with self.hold_store_rules(rules):
             # DeleteBucket fails while a late write is in progress.
             await asyncio.sleep(max(0, self.late_write_end_time - time.time()) + 0.3)
-            await asyncio.to_thread(deployment.delete_zonal_bucket, self.lost_bucket)
-            if self.options.seed % 2:
-                await asyncio.to_thread(deployment.create_zonal_bucket, self.lost_bucket)
+            async with self.store_rules_lock:  # Other faults would also fail the deletion.
+                await asyncio.to_thread(set_emulator_rules, rules)
+                await asyncio.to_thread(delete_bucket, self.lost_bucket, self.options.seed % 2 == 1)
 
     # Commands of an operator.
 

@@ -20,7 +20,8 @@ class Candidate(Transaction):
 
     async def send_until_answered(self):
         recorder = self.recorder
-        await asyncio.sleep(random.uniform(0, 0.03))
+        # A late candidate may reach the successor of the leader that has claimed the id.
+        await asyncio.sleep(random.uniform(0, random.choice([0.03] * 5 + [1])))
         while time.time() < recorder.settle_time:
             if reply := await self.send_try(
                 recorder.select_node(), random.choice([0.02, 3, 3, 10])

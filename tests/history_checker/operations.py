@@ -1,11 +1,12 @@
 """Drives one operation to its final outcome with retries, waits and aborts on random nodes."""
 
 import asyncio
+import functools
 import json
 import random
 import time
 
-from api_client import Reply, build_tar, get_path
+from api_client import Reply, build_tar, get_content, get_path
 from catalog_model import get_mutated_namespaces
 from operation_ids import generate_aligned_id, generate_plain_id, get_shard_key
 from recorder import UnsettledError
@@ -51,17 +52,32 @@ class Transaction:
             overwrite="true" if mutation.get("overwrite") else None,
         )
 
+    async def stage_upload(self, node, namespace, files):
+        """Returns the last reply, which has the `upload_id` if its status is 200."""
+        send_request = functools.partial(self.client.send_request, node)
+        if not self.recorder.should_use_new_call(0.2):
+            return await send_request("POST", get_path(namespace, "uploads"), build_tar(files))
+        if (reply := await send_request("POST", get_path(namespace, "open-uploads"))).status != 200:
+            return reply
+        upload_path = get_path(namespace, "uploads", reply.json["upload_id"])
+        replaced_files = dict.fromkeys(files, ((0, 40000),)) if random.random() < 0.2 else {}
+        for batch in (replaced_files, files):
+            requests = [
+                send_request("PUT", f"{upload_path}/files/{path}", get_content(pieces))
+                for path, pieces in batch.items()
+            ]
+            for reply in await asyncio.gather(*requests):
+                if reply.status != 200:
+                    return reply
+        return await send_request("POST", upload_path)
+
     async def send_transaction(self, node, timeout_s):
         """Returns None if an upload has failed."""
         encoded = []
         for mutation in self.mutations:
             encoded.append({name: value for name, value in mutation.items() if name != "files"})
             if "files" in mutation:
-                path, body = (
-                    get_path(mutation["namespace"], "uploads"),
-                    build_tar(mutation["files"]),
-                )
-                reply = await self.client.send_request(node, "POST", path, body)
+                reply = await self.stage_upload(node, mutation["namespace"], mutation["files"])
                 if reply.status != 200:
                     return None
                 encoded[-1]["upload_id"] = reply.json["upload_id"]

@@ -67,6 +67,14 @@ async def run_reader(recorder, node, delay_s):
             first.end,
             (first.node, first.json["revision"]),
         )
+        contended_names = [f"c/{index}" for index in range(8) if prefix != "o1"]
+        await recorder.check_resolves_at_revision(
+            namespace,
+            first.json["revision"],
+            get_versions(parts),
+            contended_names,
+            first.start + recorder.options.retention,
+        )
         if names := random.sample(list(parts), min(len(parts), 25)):
             reply = await recorder.client.send_request(
                 recorder.select_node(node),
@@ -155,11 +163,18 @@ async def run_command_reader(recorder):
     while recorder.is_running():
         await asyncio.sleep(0.5)
         namespace, start = random.choice(recorder.read_namespaces), time.time()
+        flags = ["--include-attributes"] if recorder.select_attribute_query() else []
         exit_code, output, errors = await recorder.cluster.run_command(
-            "ls", namespace, "--json", timeout_s=max(1, min(25, recorder.end_time - start + 3))
+            "ls",
+            namespace,
+            "--json",
+            *flags,
+            timeout_s=max(1, min(25, recorder.end_time - start + 3)),
         )
         if exit_code == 0:
             listing = json.loads(output)
+            if flags:
+                recorder.record_attributes(namespace, listing["parts"])
             recorder.record_observation(
                 "command_listing",
                 namespace,

@@ -36,6 +36,7 @@ class Recorder:
         self.is_plant_pending, self.final_states = bool(options.plant), []
         self.background, self.manifest_ids, self.uncertain_prefixes = [], {}, set()
         self.read_namespaces, self.subscribers = list(self.hot_namespaces), []
+        self.listed_attributes = set()
         self.pool_id, self.are_writers_done = None, False
 
     def get_record(self):
@@ -75,8 +76,21 @@ class Recorder:
     async def send_request(self, *arguments, **keywords):
         return await self.client.send_request(self.select_node(), *arguments, **keywords)
 
+    def should_use_new_call(self, probability):
+        """Older nodes reject the calls and parameters that this release has added."""
+        return not self.cluster.older_indexes and random.random() < probability
+
     def should_align_id(self):
-        return not self.cluster.older_indexes and random.random() < self.options.aligned_fraction
+        return self.should_use_new_call(self.options.aligned_fraction)
+
+    def select_attribute_query(self):
+        return {"include_attributes": "true"} if self.should_use_new_call(0.3) else {}
+
+    def record_attributes(self, namespace, entries):
+        """The writer's model may not have these versions yet, so they are compared at the end."""
+        for entry in entries:
+            attributes = tuple(sorted(entry.get("attributes", {}).items()))
+            self.listed_attributes.add(((namespace, entry["name"], entry["version"]), attributes))
 
     def is_running(self):
         return time.time() < self.end_time
@@ -103,6 +117,8 @@ class Recorder:
                 (round(reply.end, 2), method, target[:150])
             )
             if reply.status == 400 and "another home" in text:  # Its sender checks this answer.
+                return
+            if self.options.has_clock_errors and "time_ms is ambiguous" in text:
                 return
             if self.cluster.is_fenced(reply.node):
                 return
@@ -185,6 +201,7 @@ class Recorder:
                 if token
                 else {"prefix": prefix or None, "revision": revision, "limit": limit}
             )
+            query |= self.select_attribute_query()
             if is_required:
                 reply = await self.send_until_answered("GET", get_path(namespace, "parts"), **query)
             else:
@@ -209,6 +226,8 @@ class Recorder:
             if reply.status != 200:
                 return None
             first = first or reply
+            if "include_attributes" in query:
+                self.record_attributes(namespace, reply.json["parts"])
             for entry in reply.json["parts"]:
                 if entry["name"] <= last_name or not entry["name"].startswith(prefix or ""):
                     self.report_violation(
@@ -233,11 +252,47 @@ class Recorder:
             }
         )
 
-    async def verify_bytes(self, namespace, name, part, valid_until, promise, is_current=False):
+    async def check_resolves_at_revision(
+        self, namespace, revision, versions, other_names, valid_until
+    ):
+        """`versions` are those of a listing of `revision`, whose prefix covers `other_names`."""
+        names = list(
+            dict.fromkeys([*other_names, *random.sample(list(versions), min(len(versions), 20))])
+        )
+        if not names or not self.should_use_new_call(1):
+            return
+        body = {"parts": [{"name": name} for name in names]}
+        reply = await self.send_request(
+            "POST", get_path(namespace, "resolves"), body, revision=revision
+        )
+        if reply.status == 200:
+            self.counts["compared resolves at a revision"] += 1
+            for name, entry in zip(names, reply.json["parts"], strict=True):
+                if (entry and entry["version"]) != versions.get(name):
+                    details = namespace, revision, name, versions.get(name), entry, reply
+                    self.report_violation(
+                        "RD4", "resolve at a revision differs from its listing", *details
+                    )
+        elif 0 < reply.status < 500 and (reply.status != 410 or reply.end < valid_until):
+            self.report_violation(
+                "RD4",
+                f"resolve at a revision got {reply.status}",
+                namespace,
+                revision,
+                valid_until,
+                reply,
+            )
+        name = random.choice(names)
+        if part := self.parts.get((namespace, name, versions.get(name))):
+            await self.verify_bytes(namespace, name, part, valid_until, "RD4", revision=revision)
+
+    async def verify_bytes(
+        self, namespace, name, part, valid_until, promise, is_current=False, revision=None
+    ):
         path = random.choice(list(part.files))
         expected, node = get_content(part.files[path]), self.select_node()
         offset, length = random.randrange(len(expected)), random.choice([1, 100, 70000, 1 << 30])
-        version, draw = None if is_current else part.version, random.random()
+        version, draw = None if is_current or revision else part.version, random.random()
         if draw < 0.3:
             reply = await self.client.send_request(
                 node,
@@ -255,6 +310,7 @@ class Recorder:
                         }
                     ]
                 },
+                revision=revision,
             )
             actual, expected = (
                 reply.body.partition(b"\n")[2],
@@ -268,6 +324,7 @@ class Recorder:
                 get_path(namespace, "parts", name, "files", path),
                 headers=headers,
                 version=version,
+                revision=revision,
             )
             actual, expected = (
                 reply.body,

@@ -76,6 +76,11 @@ class RestoreChecks(ReadChecks):
             self.compare_versions(
                 promise, f"revision {promise}", result[1], expected, namespace, revision, result[0]
             )
+        versions = {name: part.version for name, part in expected.items()}
+        later_names = list(self.get_parts(namespace))[-20:]
+        await recorder.check_resolves_at_revision(
+            namespace, revision, versions, later_names, valid_until
+        )
         await self.check_grouped_pages(namespace, revision, prefix, expected)
         for name in random.sample(list(expected), min(2, len(expected))):
             await recorder.verify_bytes(namespace, name, expected[name], valid_until, promise)
@@ -267,6 +272,14 @@ class RestoreChecks(ReadChecks):
                     for name, part in self.get_parts(namespace, state=state).items()
                 }
 
+            names = (
+                list(self.get_parts(namespace, state=states[0] | states[-1]))[-40:]
+                if states
+                else []
+            )
+            await recorder.check_resolves_at_revision(
+                namespace, reply.json["revision"], actual, names, 0
+            )
             recorder.counts["compared state at a time"] += 1
             if not any(map(is_equal, states)):
                 recorder.report_violation(

@@ -47,7 +47,11 @@ async def run_client_process(cluster, script_name, *arguments):
     process = await asyncio.create_subprocess_exec(
         sys.executable, Path(__file__).with_name(script_name), *arguments, env=environment
     )
-    return await process.wait()
+    try:
+        return await process.wait()
+    except asyncio.CancelledError:
+        process.kill()
+        raise
 
 
 async def run_row_workload(recorder):
@@ -121,6 +125,13 @@ def is_caused_by_erasure(violation):
     return promise not in ("B1", "B4") and re.search(pattern, text)
 
 
+def is_report_of_damage(violation):
+    promise, text, _, details = violation
+    return promise == "error" and re.search(
+        "corrupt|store_error|InternalError", f"{text} {details}"
+    )
+
+
 def write_report(recorder, fault_events, counters):
     """Checks the record, and returns all violations."""
     record, directory = recorder.get_record(), recorder.cluster.directory
@@ -128,6 +139,8 @@ def write_report(recorder, fault_events, counters):
     violations, counts = recorder.violations + violations, recorder.counts + counts
     if recorder.options.has_erasures:
         violations = [entry for entry in violations if not is_caused_by_erasure(entry)]
+    if recorder.options.has_damage:
+        violations = [entry for entry in violations if not is_report_of_damage(entry)]
     if violations:
         (directory / "record.pickle").write_bytes(pickle.dumps(record))
     totals = {

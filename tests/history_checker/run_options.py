@@ -106,6 +106,7 @@ def build_parser():
 def parse_options():
     options = build_parser().parse_args()
     options.has_erasures = "gc_erase" in options.faults
+    options.has_damage = "missing_object" in options.faults
     options.has_clock_errors = "clock" in options.faults
     settings = FREQUENT_EVENT_SETTINGS | {
         "--gc-retention": options.retention,

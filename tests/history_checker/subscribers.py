@@ -45,6 +45,10 @@ def apply_changes(recorder, feed, versions, revision, reply):
 
 
 async def check_feed_revision(recorder, namespace, revision, versions, valid_until):
+    contended_names = [f"c/{index}" for index in range(8)]
+    await recorder.check_resolves_at_revision(
+        namespace, revision, versions, contended_names, valid_until
+    )
     if result := await recorder.list_parts(
         namespace, None, revision, 10000, valid_until=valid_until
     ):
@@ -73,7 +77,7 @@ async def run_subscriber(recorder, namespace, node, delay_s):
         }
         recorder.feeds.append(feed)
         while time.time() < recorder.settle_time + 20:
-            is_last = recorder.are_writers_done
+            is_last, query = recorder.are_writers_done, recorder.select_attribute_query()
             reply = await recorder.client.send_request(
                 recorder.select_node(node),
                 "GET",
@@ -81,6 +85,7 @@ async def run_subscriber(recorder, namespace, node, delay_s):
                 after=revision,
                 timeout_s=3.5,
                 timeout_ms=3000 if is_last else random.choice([0, 200, 1000]),
+                **query,
             )
             if reply.status == 410:
                 recorder.counts["feed expired"] += 1
@@ -96,6 +101,8 @@ async def run_subscriber(recorder, namespace, node, delay_s):
                 await asyncio.sleep(0.05)
                 continue
             apply_changes(recorder, feed, versions, revision, reply)
+            for change in reply.json["changes"] if query else []:
+                recorder.record_attributes(namespace, change["added"])
             # The next change may have committed up to several seconds before the last one.
             if reply.json["changes"]:
                 fresh_time = max(

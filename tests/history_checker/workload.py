@@ -102,7 +102,16 @@ async def run_workload(recorder):
     await asyncio.gather(*recorder.subscribers)
 
 
+def verify_listed_attributes(recorder):
+    for key, attributes in recorder.listed_attributes:
+        if part := recorder.parts.get(key):
+            recorder.counts["compared listed attributes"] += 1
+            if part.attributes != dict(attributes):
+                recorder.report_violation("TX7", "listed attributes differ", key, attributes, part)
+
+
 async def verify_final_state(recorder):
+    verify_listed_attributes(recorder)
     for namespace in recorder.hot_namespaces:
         first, parts = await recorder.list_parts(namespace, limit=10000, is_required=True)
         recorder.record_observation(
