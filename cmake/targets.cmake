@@ -33,7 +33,7 @@ function(deed_add_test name)
   deed_enable_unity_build(${name}_test)
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
   add_dependencies(test_programs ${name}_test)
-  set(options TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+  set(options TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
     PROPERTIES TIMEOUT 600 ENVIRONMENT AWS_EC2_METADATA_DISABLED=true)
   # These tests exhaust the file descriptors. The suppression file gives the reason.
   set(descriptor_tests *.*Descriptor*)
