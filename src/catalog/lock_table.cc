@@ -21,7 +21,8 @@ LockTable::Lock& LockTable::Add(Lock lock) {
   DEED_CHECK(is_new);
   Lock& added = entry->second;
   for (const std::string& name : added.intent.scope().names()) {
-    names_.emplace(name, &added);
+    NameIndex& index = IsShared(added.intent.scope(), name) ? shared_names_ : exclusive_names_;
+    index.emplace(NameIndex::key_type(name, try_id), &added);
   }
   if (!added.intent.scope().prefixes().empty()) {
     prefix_locks_.push_back(&added);
@@ -35,8 +36,8 @@ void LockTable::Erase(uint64_t try_id) {
     return;
   }
   for (const std::string& name : lock->intent.scope().names()) {
-    const auto [begin, end] = names_.equal_range(name);
-    names_.erase(std::find_if(begin, end, [&](const auto& entry) { return entry.second == lock; }));
+    NameIndex& index = IsShared(lock->intent.scope(), name) ? shared_names_ : exclusive_names_;
+    index.erase(NameIndex::key_type(name, try_id));
   }
   std::erase(prefix_locks_, lock);
   locks_.erase(try_id);
@@ -59,6 +60,24 @@ const LockTable::Lock* LockTable::FindWriter(std::string_view name, Predicate pr
   return FindAtName(name, /*ignores_readers=*/true, predicate);
 }
 
+const LockTable::Lock* LockTable::FindInNames(std::string_view name, bool is_prefix,
+                                              bool ignores_readers, Predicate predicate) const {
+  const auto find = [&](const NameIndex& index) -> const Lock* {
+    for (auto entry = index.lower_bound({name, 0}); entry != index.end(); ++entry) {
+      const std::string_view locked_name = entry->first.first;
+      if (is_prefix ? !locked_name.starts_with(name) : locked_name != name) {
+        break;
+      }
+      if (predicate(*entry->second)) {
+        return entry->second;
+      }
+    }
+    return nullptr;
+  };
+  const Lock* writer = find(exclusive_names_);
+  return writer != nullptr || ignores_readers ? writer : find(shared_names_);
+}
+
 const LockTable::Lock* LockTable::FindInScope(const pb::Scope& scope, bool ignores_readers,
                                               Predicate predicate) const {
   for (const std::string& name : scope.names()) {
@@ -67,12 +86,8 @@ const LockTable::Lock* LockTable::FindInScope(const pb::Scope& scope, bool ignor
     }
   }
   for (const std::string& prefix : scope.prefixes()) {
-    for (auto entry = names_.lower_bound(prefix);
-         entry != names_.end() && entry->first.starts_with(prefix); ++entry) {
-      if (!(ignores_readers && IsShared(entry->second->intent.scope(), entry->first)) &&
-          predicate(*entry->second)) {
-        return entry->second;
-      }
+    if (const Lock* lock = FindInNames(prefix, /*is_prefix=*/true, ignores_readers, predicate)) {
+      return lock;
     }
     const auto overlaps = [&](const std::string& other) {
       return other.starts_with(prefix) || prefix.starts_with(other);
@@ -88,11 +103,8 @@ const LockTable::Lock* LockTable::FindInScope(const pb::Scope& scope, bool ignor
 
 const LockTable::Lock* LockTable::FindAtName(std::string_view name, bool ignores_readers,
                                              Predicate predicate) const {
-  for (auto [entry, end] = names_.equal_range(name); entry != end; ++entry) {
-    if (!(ignores_readers && IsShared(entry->second->intent.scope(), name)) &&
-        predicate(*entry->second)) {
-      return entry->second;
-    }
+  if (const Lock* lock = FindInNames(name, /*is_prefix=*/false, ignores_readers, predicate)) {
+    return lock;
   }
   const auto covers = [&](const std::string& prefix) { return name.starts_with(prefix); };
   return FindPrefixLock([&](const Lock& lock) {

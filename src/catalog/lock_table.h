@@ -7,6 +7,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "format/shards.pb.h"
@@ -54,11 +55,20 @@ class LockTable {
   const std::map<uint64_t, Lock>& locks() const { return locks_; }
 
  private:
+  // By name and try id. The names point into `locks_`.
+  using NameIndex = absl::btree_map<std::pair<std::string_view, uint64_t>, const Lock*>;
+
+  // Searches the names that equal `name`, or with `is_prefix` those that start with it.
+  const Lock* FindInNames(std::string_view name, bool is_prefix, bool ignores_readers,
+                          Predicate predicate) const;
   const Lock* FindInScope(const pb::Scope& scope, bool ignores_readers, Predicate predicate) const;
   const Lock* FindAtName(std::string_view name, bool ignores_readers, Predicate predicate) const;
 
-  std::map<uint64_t, Lock> locks_;                             // By try id.
-  absl::btree_multimap<std::string_view, const Lock*> names_;  // The keys point into `locks_`.
+  std::map<uint64_t, Lock> locks_;  // By try id.
+  // Thousands of tries may share one name, such as a schema's, so a search for its writers must
+  // not pass them.
+  NameIndex exclusive_names_;
+  NameIndex shared_names_;
   std::vector<const Lock*> prefix_locks_;
 };
 
