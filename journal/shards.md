@@ -141,3 +141,5 @@ cost $1.07 per million parts in `one_table`, those with 300 cost $1.12, and the 
 The simulator catches the 14 mutants of S40 to S45. One that omits `bound_index` survived about 6,000 seeds, so a test in
 `tests/node/shard_test.cc` covers that case instead. Seeds 90 and 265 caught the mutants of unread parts and of stale published cuts.
 One that removes the gap between the version indexes of a mixed generation survived about 1,800 seeds, and is not in the list.
+
+The policy of this page was replaced; see [split-policy.md](split-policy.md).

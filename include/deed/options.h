@@ -97,8 +97,9 @@ struct NodeOptions {
   // The most shards into which this server splits a busy namespace that it leads, from 1 to 256.
   // With 1, it splits none.
   uint32_t max_shard_count = 256;
-  // The load above which it splits a namespace (docs/shards.md). Each shard gets a third of it.
-  uint32_t split_load = 1500;
+  // With 0, it splits a namespace that saturates its thread or link, if the namespace's requests
+  // would gain. Otherwise it splits above this load (docs/shards.md), and each shard gets a third.
+  uint32_t split_load = 0;
   // It joins the shards of a namespace that has needed at most half of them for this time.
   std::chrono::milliseconds join_delay = std::chrono::minutes(5);
   // Bound on the cache of verified file blocks, which also uses only the part of

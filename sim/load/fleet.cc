@@ -75,6 +75,11 @@ NodeConfig Fleet::CreateConfig(size_t index) {
   config.options.allows_zonal_fallback = parameters_.allows_zonal_fallback;
   config.options.pool_settings = parameters_.pool_settings;
   config.address = fmt::format("node{}:{}", index, ++servers_[index].start_count);
+  if (parameters_.has_shared_links && GetNodesPerMachine() > 1) {
+    // Placement spreads shards over hosts, which it takes from the addresses.
+    config.address = fmt::format("machine{}:{}", GetMachine(index),
+                                 servers_[index].start_count * size() + index);
+  }
   config.max_small_reply_bytes = uint64_t{256} << 10;                    // ExtentReader's default.
   config.store_connections = {.control_count = 128, .bulk_count = 384};  // Those of the S3 client.
   config.tuning.placement = parameters_.placement;

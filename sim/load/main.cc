@@ -105,7 +105,8 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
   app.add_option("--nodes", parameters.node_count)->check(CLI::Range(3, 1000));
   app.add_option("--max-shards", parameters.max_shard_count, "Of one table")
       ->check(CLI::Range(1, 256));
-  app.add_option("--split-load", parameters.split_load)->check(CLI::Range(1, 1'000'000));
+  app.add_option("--split-load", parameters.split_load, "0 splits at a saturated leader")
+      ->check(CLI::Range(0, 1'000'000));
   app.add_option("--shard-fraction", parameters.sharding.target_fraction,
                  "The load of each new shard, as a fraction of --split-load")
       ->check(CLI::Range(0.001, 0.5));

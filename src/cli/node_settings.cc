@@ -42,8 +42,9 @@ void NodeSettings::AddOptions(CLI::App& command) {
           ->capture_default_str(),
       command
           .add_option("--split-load", split_load,
-                      "Operations per second above which the node splits a namespace")
-          ->transform(RequireInteger(1, std::numeric_limits<uint32_t>::max()))
+                      "Operations per second above which the node splits a namespace; 0 splits one "
+                      "that saturates its leader")
+          ->transform(RequireInteger(0, std::numeric_limits<uint32_t>::max()))
           ->capture_default_str(),
       AddSecondsOption(command, "--join-delay", join_delay,
                        "Time for which a split namespace must be quiet before it is joined"),

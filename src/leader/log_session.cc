@@ -16,7 +16,6 @@ namespace deed {
 namespace {
 
 constexpr Duration kMinReleaseDelay = 5ms;
-constexpr double kResolveLoad = 0.5;
 
 // Stores what a restore must know about the clock that has stamped a transaction.
 void AddClockState(const PoolAccess& pool, const RetentionClock& clock, const ShardLeader& shard,
@@ -281,7 +280,7 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
   }
   const pb::Request::Resolve& resolve = request.resolve();
   auto [reply, part, position, needs_proof] = shard->AnswerUnproven(request);
-  shard->load().RecordWork(request.has_resolve() || request.has_lookup() ? kResolveLoad : 0);
+  shard->load().RecordQuery(request, reply);
   // S43: a reader of the store sees the records of different logs in the order of their effect.
   if (request.cut().round() == pb::CutRequest::COLLECT) {
     const Status status = co_await writer_.WaitUntilEffective(position, deadline);

@@ -50,7 +50,6 @@ Status CheckOptions(const NodeOptions& options) {
   DEED_RETURN_IF_ERROR(
       CheckOption("cache_limit_bytes", options.cache_limit_bytes, 0, kMaxBufferLimitBytes));
   DEED_RETURN_IF_ERROR(CheckOption("max_shard_count", options.max_shard_count, 1, kMaxShardCount));
-  DEED_RETURN_IF_ERROR(CheckOption("split_load", options.split_load, 1, UINT32_MAX));
   DEED_RETURN_IF_ERROR(CheckDuration("join_delay", options.join_delay, kMaxPeriod));
   DEED_RETURN_IF_ERROR(CheckDuration("open_timeout", options.open_timeout, milliseconds::max()));
   DEED_RETURN_IF_ERROR(CheckDuration("collector.interval", options.collector.interval, kMaxPeriod));

@@ -77,7 +77,8 @@ struct NodeComponents {
   IntentResolver intent_resolver{runtime, tuning.sharding, own_log, shard_caller};
   const CommitTry::Dependencies commit{runtime, epochs, shard_maps, shard_caller, intent_resolver};
   Resharder resharder{commit,  tuning.sharding,           options,
-                      own_log, placement_service.members, placement_service.balancer};
+                      own_log, placement_service.members, placement_service.balancer,
+                      pool};
 
   PendingOperations pending_operations = {};
   Router router{runtime, directory, peers, admission};

@@ -27,7 +27,10 @@ class TrafficMeter {
   // A `process_id` of 0 stands for this node.
   void RecordOperation(const ShardId& shard, uint64_t process_id, size_t payload_bytes);
   // For an operation of this node's callers.
-  void RecordSubmission() { ++work_count_; }
+  void RecordSubmission() {
+    ++work_count_;
+    ++submission_count_;
+  }
   // Counts a shard that is about to arrive.
   void AddExpectedLoad(const ShardId& shard, double load);
   void Erase(const ShardId& shard) { shards_.erase(shard); }
@@ -39,11 +42,13 @@ class TrafficMeter {
   const std::map<ShardId, ShardTraffic>& shards() const { return shards_; }
   // The operations that were submitted or executed here.
   uint64_t work_count() const { return work_count_; }
+  uint64_t submission_count() const { return submission_count_; }
 
  private:
   const uint64_t own_process_id_;
   std::map<ShardId, ShardTraffic> shards_;
   uint64_t work_count_ = 0;
+  uint64_t submission_count_ = 0;
 };
 
 }  // namespace deed

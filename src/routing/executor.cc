@@ -15,7 +15,7 @@ namespace deed {
 namespace {
 
 constexpr uint64_t kMaxTryDurationMs = 20'000;
-// A machine's network is exhausted long before its leader's thread. See journal/shards.md.
+// These bytes cost a leader's thread about as much as the rest of an operation does.
 constexpr double kBytesPerLoadUnit = 16 << 10;
 
 Record CreateRecord(const PeerRequest& request, std::vector<Change> changes) {
@@ -154,7 +154,7 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
                                          request.payload.size());
   }
   if (message.has_execute()) {
-    shard->load().RecordReport(message.caller().id(), message.offered_load());
+    shard->load().RecordReport(message, runtime_.GetRawTime());
     co_return co_await Execute(session, request, deadline, proof);
   }
   if (message.has_find_operation_id()) {
@@ -289,7 +289,8 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
     preparation.input.prior_index = home.FindNamespaceIndex();
     receipt = AppendOperation(preparation, request);
   }
-  home.load().RecordWork(GetDivisibleLoad(request, execution.search.id()));
+  home.load().RecordOperation(request.message, execution.search.id(),
+                              GetDivisibleLoad(request, execution.search.id()));
   if (!receipt) {
     execution.is_appended = true;
     return std::nullopt;

@@ -85,6 +85,7 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
     DEED_CO_RETURN_IF_ERROR(co_await AdmitSend(request));
   }
   request.message.set_used_credit_count(window->used_count());
+  request.message.set_send_time_ms(runtime_.GetRawTime().time_since_epoch() / 1ms);
   request.message.set_route_term(route.term);
   const TimePoint send_time = runtime_.GetTime();
   if (is_delayed && request.message.has_execute()) {

@@ -130,11 +130,12 @@ void PlanMoves(const pb::ShardMap& map, uint64_t time_ms, ShareMap& shares) {
 }  // namespace
 
 Task<Status> RunReshardStep(const CommitTry::Dependencies& dependencies, SessionPointer session,
-                            ShardLeaderPointer home, uint32_t shard_count, uint64_t max_step_bytes,
+                            ShardLeaderPointer home, const ShardPlan& plan, uint64_t max_step_bytes,
                             TimePoint deadline) {
-  DEED_CHECK(shard_count >= 1 && shard_count <= kMaxShardCount);
+  DEED_CHECK(plan.shard_count >= 1 && plan.shard_count <= kMaxShardCount);
   const bool is_first_step = !IsChangeIncomplete(home->control().map());
-  pb::ShardMap map = StartGeneration(home->control().map(), shard_count);
+  pb::ShardMap map = StartGeneration(home->control().map(), plan.shard_count);
+  map.set_leader_capacity(static_cast<float>(plan.leader_capacity));
   CommitTry commit_try(dependencies, session, home);
   ShareMap& shares = commit_try.shares();
   shares = CreateShares(GetNamespaceOfShard(home->namespace_name()), map, max_step_bytes);

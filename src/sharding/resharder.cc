@@ -25,6 +25,11 @@ constexpr int kMaxDelayFactor = 16;
 constexpr int kMaxUrgentDelayFactor = 2;
 // Each step adds a generation to the map, and a table may become quiet every night.
 constexpr uint64_t kMaxJoinStepCount = 8;
+// What a call of its own clients costs a node's thread, in operations that it executes for others.
+constexpr double kSubmissionLoad = 5;
+// Stands for checkpoints, collector rounds and takeovers, which must not be attributed to a small
+// namespace on an otherwise idle node.
+constexpr double kBackgroundLoad = 200;
 
 }  // namespace
 
@@ -37,22 +42,45 @@ Task<> Resharder::Run() {
     std::erase_if(policies_, [&](const auto& entry) { return !own_log_.Find(entry.first); });
     std::erase_if(delay_factors_, [&](const auto& entry) { return !own_log_.Find(entry.first); });
     const SessionPointer session = own_log_.GetSession();
-    if (session == nullptr) {
-      continue;
+    std::vector<std::pair<ShardLeaderPointer, ShardLoad>> loads;
+    double led_load = 0;
+    if (session != nullptr) {
+      for (const auto& [id, shard] : session->shards()) {
+        const ShardLoad& load =
+            loads.emplace_back(shard, shard->load().TakeSample(interval)).second;
+        led_load += load.served + load.indivisible;
+      }
     }
-    for (const auto& [id, shard] : session->shards()) {
-      if (const auto count = ChooseShardCount(*shard, shard->load().TakeSample(interval))) {
-        changing_shards_.insert(id);
-        changes.Spawn(ChangeShardCount(session, shard, *count));
+    const LeaderUsage usage = MeasureUsage(led_load, interval);
+    for (const auto& [shard, load] : loads) {
+      if (const std::optional<ShardPlan> plan = ChoosePlan(*shard, load, usage)) {
+        changing_shards_.insert(shard->id());
+        changes.Spawn(ChangeShardCount(session, shard, *plan));
       }
     }
   }
 }
 
+LeaderUsage Resharder::MeasureUsage(double led_load, Duration interval) {
+  // The scarcity itself outlasts its queue by several intervals.
+  const TimePoint previous_end_time =
+      std::exchange(scarcity_end_time_, pool_.cpu_load->scarcity_end_time);
+  const uint64_t previous_count =
+      std::exchange(submission_count_, balancer_.policy().traffic().submission_count());
+  const double submission_rate =
+      static_cast<double>(submission_count_ - previous_count) * (1.0s / interval);
+  return {.has_standing_queue = scarcity_end_time_ > previous_end_time,
+          // Throttling also slows large writes, and more logs would only add requests.
+          .are_uploads_delayed =
+              pool_.controller->IsBandwidthScarce() && !pool_.controller->writes().IsLimited(),
+          .total_load = led_load + kSubmissionLoad * submission_rate + kBackgroundLoad};
+}
+
 bool Resharder::IsSplitUrgent(ShardLeader& shard) const {
   const pb::ShardMap& map = shard.control().map();
   const auto delay = delay_factors_.find(shard.id());
-  return options_.max_shard_count > 1 && IsLoadUrgent(shard.load().recent(), options_.split_load) &&
+  const auto policy = policies_.find(shard.id());
+  return policy != policies_.end() && policy->second.IsSplitUrgent(shard.load().recent()) &&
          shard.control().IsFirstShard() &&
          GetShardNumbers(map, GetCurrentGeneration(map)).size() == 1 && !shard.is_partial() &&
          (delay == delay_factors_.end() || delay->second <= kMaxUrgentDelayFactor) &&
@@ -65,34 +93,43 @@ uint32_t Resharder::GetMaxShardCount() const {
                        (members_.ListLivePeers().size() + 1) * tuning_.max_shards_per_server));
 }
 
-std::optional<uint32_t> Resharder::ChooseShardCount(const ShardLeader& shard, ShardLoad load) {
+std::optional<ShardPlan> Resharder::ChoosePlan(ShardLeader& shard, ShardLoad load,
+                                               LeaderUsage usage) {
+  if (changing_shards_.contains(shard.id())) {
+    return std::nullopt;  // IsSplitUrgent still needs the policy.
+  }
   const pb::ShardMap& map = shard.control().map();
   const uint32_t count = GetShardCount(map, GetCurrentGeneration(map));
-  if (!shard.control().IsFirstShard() || shard.control().IsResharding() || shard.is_partial() ||
-      changing_shards_.contains(shard.id())) {
+  if (!shard.control().IsFirstShard() || shard.control().IsResharding() || shard.is_partial()) {
     policies_.erase(shard.id());
     return std::nullopt;
   }
+  const auto entry = policies_.find(shard.id());
+  const bool is_watched = entry != policies_.end() && entry->second.HasRecentLoad();
   if (IsChangeIncomplete(map) ||
-      (count == 1 && std::max(load.served, load.recently_offered) <= options_.split_load)) {
+      (count == 1 && !is_watched && !ShardPolicy::IsSplitPossible(options_, load, usage))) {
     policies_.erase(shard.id());
-    return IsChangeIncomplete(map) ? std::optional(count) : std::nullopt;
+    return IsChangeIncomplete(map) ? std::optional(ShardPlan{count, map.leader_capacity()})
+                                   : std::nullopt;
   }
   const TimePoint now = runtime_.GetTime();
   ShardPolicy& policy =
-      policies_.try_emplace(shard.id(), options_, tuning_, count, now).first->second;
+      policies_.try_emplace(shard.id(), options_, tuning_, count, map.leader_capacity(), now)
+          .first->second;
   if (policy.shard_count() != count) {
     policies_.erase(shard.id());
     return std::nullopt;
   }
-  const std::optional<uint32_t> new_count = policy.AddSample(load, GetMaxShardCount(), now);
+  const std::optional<ShardPlan> plan =
+      policy.AddSample(load, usage, shard.load().TakeRequestSamples(), GetMaxShardCount(), now);
   const bool is_large = shard.state().part_table().serialized_bytes() * count >
                         kMaxJoinStepCount * tuning_.max_step_bytes;
-  return new_count < count && is_large ? std::nullopt : new_count;
+  return plan && plan->shard_count < count && is_large ? std::nullopt : plan;
 }
 
 // The writes go on meanwhile.
-Task<> Resharder::PlaceNewShards(const ShardLeader& shard, uint32_t new_count) {
+Task<> Resharder::PlaceNewShards(const ShardLeader& shard, const ShardPlan& plan) {
+  const uint32_t new_count = plan.shard_count;
   const pb::ShardMap& map = shard.control().map();
   const uint32_t old_count = GetShardCount(map, GetCurrentGeneration(map));
   std::vector<ShardId> new_shards;
@@ -100,9 +137,8 @@ Task<> Resharder::PlaceNewShards(const ShardLeader& shard, uint32_t new_count) {
        number <= new_count && new_count > old_count; ++number) {
     new_shards.emplace_back(GetShardName(GetNamespaceOfShard(shard.namespace_name()), number));
   }
-  co_await balancer_.RunMoves(
-      PlanShardPlacement(members_, new_shards, tuning_.target_fraction * options_.split_load),
-      runtime_.GetTime() + kPlacementTimeout);
+  co_await balancer_.RunMoves(PlanShardPlacement(members_, new_shards, plan.load / new_count),
+                              runtime_.GetTime() + kPlacementTimeout);
   // This node leads the others. The step would bind them too, but while it stops the writes.
   const TimePoint deadline = runtime_.GetTime() + kPlacementTimeout;
   std::ignore =
@@ -112,17 +148,21 @@ Task<> Resharder::PlaceNewShards(const ShardLeader& shard, uint32_t new_count) {
 }
 
 Task<> Resharder::ChangeShardCount(SessionPointer session, ShardLeaderPointer shard,
-                                   uint32_t new_count) {
-  const absl::Cleanup on_end = [&] { changing_shards_.erase(shard->id()); };
+                                   ShardPlan plan) {
+  const absl::Cleanup on_end = [&] {
+    changing_shards_.erase(shard->id());
+    policies_.erase(shard->id());
+  };
+  const uint32_t new_count = plan.shard_count;
   const std::string name = QuoteText(GetNamespaceOfShard(shard->namespace_name()));
   const pb::ShardMap old_map = shard->control().map();
   const uint32_t old_count = GetShardCount(old_map, GetCurrentGeneration(old_map));
-  co_await PlaceNewShards(*shard, new_count);
+  co_await PlaceNewShards(*shard, plan);
   if (GetCurrentGeneration(shard->control().map()) != GetCurrentGeneration(old_map)) {
     co_return;  // The step of an earlier leader has been resolved.
   }
   const TimePoint start_time = runtime_.GetTime();
-  const Status status = co_await RunReshardStep(dependencies_, session, shard, new_count,
+  const Status status = co_await RunReshardStep(dependencies_, session, shard, plan,
                                                 tuning_.max_step_bytes, start_time + kStepTimeout);
   const Duration duration = runtime_.GetTime() - start_time;
   if (status.ok()) {
@@ -133,13 +173,10 @@ Task<> Resharder::ChangeShardCount(SessionPointer session, ShardLeaderPointer sh
                      duration / 1ms);
     if (new_count != old_count) {
       const bool is_split = new_count > old_count;
-      balancer_.policy().RecordChange(
-          {runtime_.GetWallTimeMs(), is_split ? "split" : "join",
-           std::string(GetNamespaceOfShard(shard->namespace_name())),
-           fmt::format("from {} to {} shards", old_count, new_count),
-           is_split
-               ? fmt::format("the load of a shard exceeded split-load, {}", options_.split_load)
-               : "fewer shards sufficed for the whole join-delay"});
+      balancer_.policy().RecordChange({runtime_.GetWallTimeMs(), is_split ? "split" : "join",
+                                       std::string(GetNamespaceOfShard(shard->namespace_name())),
+                                       fmt::format("from {} to {} shards", old_count, new_count),
+                                       std::string(plan.reason)});
     }
     delay_factors_.erase(shard->id());
     co_await Sleep(runtime_, duration);  // The writes get at least half of the time.

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "attempt/pool_access.h"
 #include "placement/balancer.h"
 #include "sharding/commit_try.h"
 #include "sharding/shard_policy.h"
@@ -14,25 +15,29 @@ class Resharder {
  public:
   Resharder(const CommitTry::Dependencies& dependencies, const ShardingTuning& tuning,
             const NodeOptions& options, OwnLog& own_log, const MemberTable& members,
-            Balancer& balancer)
+            Balancer& balancer, PoolAccess& pool)
       : dependencies_(dependencies),
         tuning_(tuning),
         options_(options),
         own_log_(own_log),
         members_(members),
-        balancer_(balancer) {}
+        balancer_(balancer),
+        pool_(pool) {}
 
   Task<> Run();
 
-  // Returns true if `shard` is about to be split because of a flood. See IsLoadUrgent.
+  // Returns true if `shard` is about to be split because of a flood. See
+  // ShardPolicy::IsSplitUrgent.
   bool IsSplitUrgent(ShardLeader& shard) const;
 
  private:
   uint32_t GetMaxShardCount() const;
-  // Returns the count toward which the namespace of `shard` should take a step now, if any.
-  std::optional<uint32_t> ChooseShardCount(const ShardLeader& shard, ShardLoad load);
-  Task<> PlaceNewShards(const ShardLeader& shard, uint32_t new_count);
-  Task<> ChangeShardCount(SessionPointer session, ShardLeaderPointer shard, uint32_t new_count);
+  // `led_load` is the total of this node's shards in the last `interval`.
+  LeaderUsage MeasureUsage(double led_load, Duration interval);
+  // Returns the plan toward which the namespace of `shard` should take a step now, if any.
+  std::optional<ShardPlan> ChoosePlan(ShardLeader& shard, ShardLoad load, LeaderUsage usage);
+  Task<> PlaceNewShards(const ShardLeader& shard, const ShardPlan& plan);
+  Task<> ChangeShardCount(SessionPointer session, ShardLeaderPointer shard, ShardPlan plan);
 
   const CommitTry::Dependencies& dependencies_;
   Runtime& runtime_ = dependencies_.runtime;
@@ -41,6 +46,10 @@ class Resharder {
   OwnLog& own_log_;
   const MemberTable& members_;
   Balancer& balancer_;
+  PoolAccess& pool_;
+  // At the start of the current interval.
+  TimePoint scarcity_end_time_ = TimePoint::min();
+  uint64_t submission_count_ = 0;
   std::map<ShardId, ShardPolicy> policies_;  // Of the busy and the split namespaces.
   std::set<ShardId> changing_shards_;
   std::map<ShardId, int> delay_factors_;  // Of the shards whose last step failed.

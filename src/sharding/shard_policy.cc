@@ -16,50 +16,202 @@ constexpr double kMaxLoadFactor = 2;
 // A split starts once the excess over the threshold amounts to the threshold for this long. So a
 // large overload has little time to build a backlog, and a small one must last.
 constexpr std::chrono::duration<double> kMaxExcessDuration = 500ms;
-
 constexpr size_t kMinUrgentCallerCount = 4;
+
+// A longer queue on the way to the leader shows that its link is full.
+constexpr Duration kMaxArrivalDelay = 100ms;
+// A saturated leader counts as overloaded by these factors, also if it serves the whole load.
+constexpr double kSaturatedThreadOverload = 1.2;
+constexpr double kFullLinkOverload = 1.5;
+// If the shard causes less of its leader's work, placement has to move the rest instead.
+constexpr double kMinWorkShare = 0.5;
+constexpr double kMinWatchedShare = kMinWorkShare / 2;
+// A leader that serves far less than it recently did is stalled or slow, and may be replaced in
+// this time. A split would outlast that cause.
+constexpr std::chrono::duration<double> kPeakLoadHalfLife = 10s;
+// For a namespace that a fixed split_load has split. Trying one leader could overload it.
+constexpr double kUnmeasuredCapacity = 1500;
 
 }  // namespace
 
-bool IsLoadUrgent(ShardLoad load, double split_load) {
-  return load.caller_count >= kMinUrgentCallerCount &&
-         load.recently_offered > kMaxLoadFactor * split_load;
+ShardPolicy::ShardPolicy(const NodeOptions& options, const ShardingTuning& tuning,
+                         uint32_t shard_count, double leader_capacity, TimePoint now)
+    : is_measured_(options.split_load == 0),
+      known_capacity_(is_measured_ ? leader_capacity : options.split_load),
+      tuning_(tuning),
+      join_delay_(options.join_delay),
+      shard_count_(shard_count),
+      min_split_time_(shard_count > 1 ? now + tuning.min_split_interval : now),
+      sample_time_(now),
+      quiet_start_time_(now),
+      last_gain_time_(now) {}
+
+bool ShardPolicy::IsSplitPossible(const NodeOptions& options, ShardLoad load, LeaderUsage usage) {
+  if (options.split_load > 0) {
+    return std::max(load.served, load.recently_offered) > options.split_load;
+  }
+  return std::max(load.forwarded, load.offered_by_peers) >= kMinWatchedShare * usage.total_load;
 }
 
-std::optional<uint32_t> ShardPolicy::AddSample(ShardLoad sample, uint32_t max_shard_count,
-                                               TimePoint now) {
-  if (shard_count_ == 1 && max_shard_count > 1 && IsLoadUrgent(sample, split_load_)) {
-    // The reports lag behind a rising load, and lack the merges that will follow.
-    return std::min(GetNeededCount(kMaxLoadFactor * sample.recently_offered), max_shard_count);
-  }
-  const double served_load = sample.served * shard_count_;
-  const double load = std::max(served_load, sample.offered);
-  // A burst within one interval ends before a split could help.
-  const double sustained_load = std::min(load, std::exchange(previous_load_, load));
-  const double threshold = std::max(split_load_, kMaxLoadFactor * target_load_ * shard_count_);
+std::optional<ShardPlan> ShardPolicy::AddSample(ShardLoad sample, LeaderUsage usage,
+                                                std::vector<RequestSample> requests,
+                                                uint32_t max_shard_count, TimePoint now) {
   const Duration interval = now - std::exchange(sample_time_, now);
-  excess_ = sustained_load > threshold
-                ? excess_ + (sustained_load / threshold - 1) * (interval / kMaxExcessDuration)
-                : 0;
-  if (kMaxLoadFactor * GetNeededCount(sustained_load) > shard_count_) {
-    quiet_start_time_ = now;
-    max_quiet_load_ = 0;
-    const uint32_t count =
-        std::min(GetNeededCount(std::max(load, sample.recently_offered)), max_shard_count);
-    return excess_ >= 1 && now >= min_split_time_ && count >= kMinGrowthFactor * shard_count_
-               ? std::optional(count)
-               : std::nullopt;
+  const double load = std::max(sample.served * shard_count_, sample.offered);
+  // A burst within one interval ends before a split could help.
+  double sustained_load = std::min(load, std::exchange(previous_load_, load));
+  if (is_measured_) {
+    mix_.AddSamples(std::move(requests));
+    MeasureLeader(sample, usage, interval);
+    if (bottleneck_ != Bottleneck::kNone) {
+      sustained_load = std::max(sustained_load, peak_served_load_ * shard_count_);
+    }
   }
-  max_quiet_load_ = std::max(max_quiet_load_, sustained_load);
-  return now - quiet_start_time_ >= join_delay_ ? std::optional(GetNeededCount(max_quiet_load_))
-                                                : std::nullopt;
+  const double max_fraction =
+      std::max(1.0 / shard_count_, kMaxLoadFactor * tuning_.target_fraction);
+  const double overload =
+      capacity_ > 0 ? sustained_load * mix_.GetMeanWork(shard_count_) / (max_fraction * capacity_)
+                    : 0;
+  excess_ = overload > 1 ? excess_ + (overload - 1) * (interval / kMaxExcessDuration) : 0;
+
+  // The reports of a flood lag behind its load, and lack the merges that will follow. A full link
+  // has also given this shard some of the bandwidth that its other traffic needs.
+  const double expected_load =
+      std::max({load, sustained_load, sample.recently_offered}) *
+      (IsFlooded(sample) || bottleneck_ == Bottleneck::kLink ? kMaxLoadFactor : 1);
+  const uint32_t count = std::min(GetNeededCount(expected_load), max_shard_count);
+  would_gain_ = WouldGain(count);
+  // A full link shows only after a second or more, and bypassed payloads soon hide it again.
+  const bool is_due = excess_ >= 1 || bottleneck_ == Bottleneck::kLink;
+  if (IsSplitUrgent(sample) || (would_gain_ && is_due && now >= min_split_time_)) {
+    return ShardPlan{count, GetMeasuredCapacity(), expected_load,
+                     is_measured_ ? "the load of a shard saturates a leader's thread or link"
+                                  : "the load of a shard exceeded split-load"};
+  }
+  return PlanJoin(GetNeededCount(sustained_load), max_shard_count, now);
+}
+
+bool ShardPolicy::IsSplitUrgent(ShardLoad recent_load) const {
+  return would_gain_ && IsFlooded(recent_load);
+}
+
+bool ShardPolicy::HasRecentLoad() const {
+  return mean_forwarded_load_ > kMinWatchedShare * mean_total_load_;
+}
+
+void ShardPolicy::MeasureLeader(ShardLoad sample, LeaderUsage usage, Duration interval) {
+  const double weight = interval > Duration::zero() ? 0.5 : 1;
+  mean_served_load_ = std::lerp(mean_served_load_, sample.served, weight);
+  // The peers of a saturated leader may be waiting for credits.
+  const double forwarded_load = std::max(sample.forwarded, sample.offered_by_peers / shard_count_);
+  mean_forwarded_load_ = std::lerp(mean_forwarded_load_, forwarded_load, weight);
+  mean_total_load_ = std::lerp(mean_total_load_, usage.total_load, weight);
+  peak_served_load_ =
+      std::max(mean_served_load_, peak_served_load_ * std::exp2(-interval / kPeakLoadHalfLife));
+  arrival_delay_ = sample.arrival_delay;
+  // A single pause of the leader must not cause a split.
+  const Bottleneck bottleneck = FindBottleneck(sample, usage);
+  bottleneck_ =
+      std::exchange(latest_bottleneck_, bottleneck) == bottleneck ? bottleneck : Bottleneck::kNone;
+  capacity_ = GetCapacity(sample);
+  previous_served_load_ = sample.served;
+}
+
+bool ShardPolicy::IsFlooded(ShardLoad recent_load) const {
+  // A saturated leader needs no margin: its backlog grows, and will be slow to drain after a split.
+  const double max_load =
+      is_measured_ ? kMinGrowthFactor * peak_served_load_ : kMaxLoadFactor * capacity_;
+  return shard_count_ == 1 && capacity_ > 0 && recent_load.caller_count >= kMinUrgentCallerCount &&
+         (recent_load.recently_offered > max_load ||
+          (bottleneck_ == Bottleneck::kLink && arrival_delay_ > kMaxArrivalDelay));
+}
+
+ShardPolicy::Bottleneck ShardPolicy::FindBottleneck(ShardLoad sample, LeaderUsage usage) const {
+  // The meter does not count the shard's shares of transactions across shards.
+  const double share_load = mean_served_load_ * (mix_.GetMeanWork(shard_count_) * shard_count_ - 1);
+  if (mean_forwarded_load_ + share_load < kMinWorkShare * (mean_total_load_ + share_load)) {
+    return Bottleneck::kNone;
+  }
+  if (kMaxLoadFactor * mean_served_load_ < peak_served_load_ &&
+      sample.recently_offered <= kMinGrowthFactor * peak_served_load_ * shard_count_) {
+    return Bottleneck::kNone;  // See kPeakLoadHalfLife.
+  }
+  if (usage.has_standing_queue) {
+    return Bottleneck::kThread;
+  }
+  // The requests of only a few callers may be waiting for their own links.
+  const bool are_arrivals_delayed =
+      sample.caller_count >= kMinUrgentCallerCount && sample.arrival_delay > kMaxArrivalDelay;
+  // If a split would slow most requests, their payloads had better bypass the link.
+  return (usage.are_uploads_delayed || are_arrivals_delayed) && !IsSplitSlow() ? Bottleneck::kLink
+                                                                               : Bottleneck::kNone;
+}
+
+// A request across shards takes three times as long.
+bool ShardPolicy::IsSplitSlow() const {
+  return shard_count_ == 1 && mix_.GetCrossShardFraction() > 0.5;
+}
+
+double ShardPolicy::GetCapacity(ShardLoad sample) const {
+  // The average lags behind a sudden load. A single interval may also serve a backlog.
+  const double recent_load = std::min(std::max(sample.served, previous_served_load_),
+                                      sample.recently_offered / shard_count_);
+  const double work_per_load = mix_.GetMeanWork(shard_count_) * shard_count_;
+  const double work = std::max(peak_served_load_, recent_load) * work_per_load;
+  switch (bottleneck_) {
+    case Bottleneck::kNone:
+      return known_capacity_ > 0 || shard_count_ == 1 ? known_capacity_
+                                                      : kUnmeasuredCapacity * work_per_load;
+    case Bottleneck::kThread:  // A slow split is better only than a backlog that grows.
+      return IsSplitSlow() ? work : work / kSaturatedThreadOverload;
+    case Bottleneck::kLink:
+      return work / kFullLinkOverload;
+  }
+  std::unreachable();
+}
+
+double ShardPolicy::GetMeasuredCapacity() const {
+  if (!is_measured_) {
+    return 0;
+  }
+  return bottleneck_ == Bottleneck::kNone ? known_capacity_ : capacity_;
 }
 
 uint32_t ShardPolicy::GetNeededCount(double load) const {
-  return kMaxLoadFactor * load <= split_load_
-             ? 1
-             : static_cast<uint32_t>(
-                   std::min<double>(std::ceil(load / target_load_), kMaxShardCount));
+  uint32_t count = 1;
+  while (capacity_ > 0 && kMaxLoadFactor * load > capacity_ && count < kMaxShardCount &&
+         load * mix_.GetMeanWork(count) > tuning_.target_fraction * capacity_) {
+    ++count;
+  }
+  return count;
+}
+
+bool ShardPolicy::WouldGain(uint32_t new_count) const {
+  return (!is_measured_ || mix_.HasEnoughSamples()) &&
+         kMinGrowthFactor * mix_.GetMaxWork(new_count) <=
+             std::min(1.0, mix_.GetMaxWork(shard_count_));
+}
+
+std::optional<ShardPlan> ShardPolicy::PlanJoin(uint32_t needed_count, uint32_t max_shard_count,
+                                               TimePoint now) {
+  if (!mix_.HasEnoughSamples() || mix_.GetMaxWork(std::max(shard_count_, max_shard_count)) <= 1) {
+    last_gain_time_ = now;
+  }
+  if (shard_count_ > 1 && now - last_gain_time_ >= tuning_.min_split_interval) {
+    return ShardPlan{.reason = "its transactions cost more with shards than without"};
+  }
+  if (kMaxLoadFactor * needed_count > shard_count_) {
+    quiet_start_time_ = now;
+    max_quiet_count_ = 1;
+    return std::nullopt;
+  }
+  max_quiet_count_ = std::max(max_quiet_count_, needed_count);
+  if (now - quiet_start_time_ < join_delay_) {
+    return std::nullopt;
+  }
+  return ShardPlan{.shard_count = max_quiet_count_,
+                   .leader_capacity = max_quiet_count_ > 1 ? GetMeasuredCapacity() : 0,
+                   .reason = "fewer shards sufficed for the whole join-delay"};
 }
 
 }  // namespace deed

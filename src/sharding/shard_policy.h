@@ -2,50 +2,102 @@
 
 #include <cstdint>
 #include <optional>
+#include <string_view>
+#include <vector>
 
 #include "deed/options.h"
 #include "leader/load_meter.h"
+#include "sharding/request_mix.h"
 #include "sharding/sharding_tuning.h"
 
 namespace deed {
 
-// Returns true if many callers offer so much to a namespace with one shard that they may soon
-// congest its leader's network. Credits do not prevent that, since each caller needs only a few.
-bool IsLoadUrgent(ShardLoad load, double split_load);
+// The state of a whole node in one interval.
+struct LeaderUsage {
+  // Of the requests that wait for the thread. Its utilization would say less: a thread that is
+  // always busy may still keep up, since its batches grow.
+  bool has_standing_queue = false;
+  bool are_uploads_delayed = false;  // By a full link.
+  double total_load = 0;  // Of all its shards and its own callers, in the unit of ShardLoad.
+};
 
-// Chooses the number of shards of one namespace from the load of one of them, which stands for all
-// since names are hashed. It performs no I/O and proves nothing. See journal/shards.md.
+struct ShardPlan {
+  uint32_t shard_count = 1;
+  double leader_capacity = 0;  // See pb::ShardMap.
+  double load = 0;             // Of the whole namespace.
+  std::string_view reason = {};
+};
+
+// Chooses the number of shards of one namespace from the state of one of them, which stands for all
+// since names are hashed. It performs no I/O and proves nothing. See journal/split-policy.md.
+//
+// Shards make most requests slower, so a namespace gets them only if it needs more than a leader's
+// thread or link can give, and if its RequestMix shows that they would relieve the busiest leader.
+// A positive NodeOptions::split_load replaces both measurements.
 class ShardPolicy {
  public:
+  // `leader_capacity` is that of the namespace's map.
   ShardPolicy(const NodeOptions& options, const ShardingTuning& tuning, uint32_t shard_count,
-              TimePoint now)
-      : split_load_(options.split_load),
-        target_load_(tuning.target_fraction * split_load_),
-        join_delay_(options.join_delay),
-        shard_count_(shard_count),
-        min_split_time_(shard_count > 1 ? now + tuning.min_split_interval : now),
-        sample_time_(now),
-        quiet_start_time_(now) {}
+              double leader_capacity, TimePoint now);
 
-  // Records the shard's load in the latest interval. Returns a better shard count, if there is one.
-  std::optional<uint32_t> AddSample(ShardLoad sample, uint32_t max_shard_count, TimePoint now);
+  // Returns false if a namespace with one shard is so far from a split that it needs no policy.
+  static bool IsSplitPossible(const NodeOptions& options, ShardLoad load, LeaderUsage usage);
+
+  // Returns true if the policy must outlast an interval without load, which may be a stall.
+  bool HasRecentLoad() const;
+
+  // Records the latest interval. Returns a better number of shards, if there is one.
+  std::optional<ShardPlan> AddSample(ShardLoad sample, LeaderUsage usage,
+                                     std::vector<RequestSample> requests, uint32_t max_shard_count,
+                                     TimePoint now);
+
+  // Returns true if many callers offer so much to a namespace with one shard that they may soon
+  // congest its leader's network. Credits do not prevent that, since each caller needs only a few.
+  bool IsSplitUrgent(ShardLoad recent_load) const;
 
   uint32_t shard_count() const { return shard_count_; }
 
  private:
-  // `load` is that of the whole namespace, as are the members.
-  uint32_t GetNeededCount(double load) const;
+  enum class Bottleneck { kNone, kThread, kLink };
 
-  const double split_load_;
-  const double target_load_;
+  // Updates the averages, `bottleneck_` and `capacity_`.
+  void MeasureLeader(ShardLoad sample, LeaderUsage usage, Duration interval);
+  // Returns the resource of the leader that this shard saturates.
+  Bottleneck FindBottleneck(ShardLoad sample, LeaderUsage usage) const;
+  bool IsSplitSlow() const;
+  double GetCapacity(ShardLoad sample) const;
+  // Returns the value for the map.
+  double GetMeasuredCapacity() const;
+  bool IsFlooded(ShardLoad recent_load) const;
+  // `load` is that of the whole namespace.
+  uint32_t GetNeededCount(double load) const;
+  bool WouldGain(uint32_t new_count) const;
+  std::optional<ShardPlan> PlanJoin(uint32_t needed_count, uint32_t max_shard_count, TimePoint now);
+
+  const bool is_measured_;
+  const double known_capacity_;  // The split_load, or else that of the map.
+  const ShardingTuning tuning_;
   const Duration join_delay_;
   const uint32_t shard_count_;
   const TimePoint min_split_time_;
+  RequestMix mix_;                     // Empty unless `is_measured_`.
+  double capacity_ = known_capacity_;  // Of one leader. 0 is unknown.
+  bool would_gain_ = false;            // From the split that the latest sample called for.
   double previous_load_ = 0;
+  double previous_served_load_ = 0;
+  // Moving averages of the shard's own loads, and of its node's.
+  double mean_served_load_ = 0;
+  double mean_forwarded_load_ = 0;
+  double mean_total_load_ = 0;
+  double peak_served_load_ = 0;  // Of `mean_served_load_`.
+  Duration arrival_delay_{};
+  Bottleneck latest_bottleneck_ = Bottleneck::kNone;
+  Bottleneck bottleneck_ = Bottleneck::kNone;  // That of both of the last two intervals.
   TimePoint sample_time_;
   double excess_ = 0;  // Of the current overload. A split starts at 1.
   TimePoint quiet_start_time_;
-  double max_quiet_load_ = 0;
+  uint32_t max_quiet_count_ = 1;
+  TimePoint last_gain_time_;  // When the requests last were cheaper with shards than without.
 };
 
 }  // namespace deed

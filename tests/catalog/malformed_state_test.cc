@@ -9,8 +9,6 @@
 namespace deed {
 namespace {
 
-using namespace std::string_literals;
-
 constexpr const char* kId = "0123456789abcdef";
 
 TEST(MalformedStateTest, ChangeThatDoesNotFollowFromTheStateIsCorrupt) {
@@ -35,6 +33,7 @@ TEST(MalformedStateTest, ChangeThatDoesNotFollowFromTheStateIsCorrupt) {
 
 // Reporting no receipt instead would execute the operation a second time.
 TEST(MalformedStateTest, UndecodableReceiptBlockFailsTheLookup) {
+  using std::string_literals::operator""s;
   const std::string empty_list = "\x28\xb5\x2f\xfd\x20\x00\x01\x00\x00"s;
   const std::string declares_one_tib = "\x28\xb5\x2f\xfd\xe0\0\0\0\0\0\1\0\0\x01\0\0"s;
   for (const std::string& frame : {""s, "not zstd"s, empty_list, declares_one_tib}) {

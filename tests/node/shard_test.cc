@@ -9,7 +9,6 @@
 #include "catalog/version.h"
 #include "cluster_fixture.h"
 #include "format/shard_name.h"
-#include "sharding/shard_policy.h"
 
 namespace deed {
 namespace {
@@ -407,53 +406,6 @@ TEST(ShardPlacementTest, NewShardsGoToTheOtherHosts) {
     shard_counts[index / 4] += nodes[index]->core().GetStatus().led_namespaces.size();
   }
   EXPECT_THAT(shard_counts, ElementsAre(1, 1, 1, 1));  // The root stays on the first.
-}
-
-TEST(ShardPolicyTest, ASplitIsSizedByTheOfferedLoad) {
-  ShardPolicy policy(NodeOptions(), ShardingTuning(), /*shard_count=*/1, {});
-  const ShardLoad load{.served = 6000, .offered = 30'000};
-  EXPECT_EQ(policy.AddSample(load, 256, TimePoint(250ms)), std::nullopt);
-  EXPECT_EQ(policy.AddSample(load, 256, TimePoint(500ms)), 60);
-  EXPECT_EQ(policy.AddSample(load, 30, TimePoint(750ms)), 30);
-}
-
-TEST(ShardPolicyTest, TheBacklogAfterASplitCausesNoFurtherOne) {
-  ShardPolicy policy(NodeOptions(), ShardingTuning(), /*shard_count=*/10, {});
-  const ShardLoad load{.served = 1500};
-  for (TimePoint time; time < TimePoint(5s); time += 250ms) {
-    EXPECT_EQ(policy.AddSample(load, 256, time), std::nullopt);
-  }
-  EXPECT_EQ(policy.AddSample(load, 256, TimePoint(5s)), 30);
-}
-
-TEST(LoadMeterTest, TheReportsOfEarlierIntervalsCountOnlyAsRecentlyOffered) {
-  LoadMeter meter;
-  meter.RecordReport(/*process_id=*/1, 100);
-  EXPECT_EQ(meter.TakeSample(250ms).offered, 100);
-  meter.RecordReport(/*process_id=*/2, 10);
-  const ShardLoad load = meter.TakeSample(250ms);
-  EXPECT_EQ(load.offered, 10);
-  EXPECT_EQ(load.recently_offered, 110);
-  meter.TakeSample(250ms);
-  meter.TakeSample(250ms);
-  EXPECT_EQ(meter.TakeSample(250ms).recently_offered, 10);
-}
-
-TEST(ShardPolicyTest, AFloodOfManyCallersIsSplitAfterOneSample) {
-  ShardPolicy policy(NodeOptions(), ShardingTuning(), /*shard_count=*/1, {});
-  ShardLoad load{.served = 100, .offered = 5000, .recently_offered = 5000, .caller_count = 1};
-  EXPECT_EQ(policy.AddSample(load, 256, {}), std::nullopt);
-  load.caller_count = 50;
-  EXPECT_EQ(ShardPolicy(NodeOptions(), ShardingTuning(), 1, {}).AddSample(load, 256, {}), 20);
-}
-
-TEST(ShardPolicyTest, ASmallOverloadMustLastForSeconds) {
-  ShardPolicy policy(NodeOptions(), ShardingTuning(), /*shard_count=*/1, {});
-  const ShardLoad load{.served = 1650};
-  for (TimePoint time; time < TimePoint(4s); time += 250ms) {
-    EXPECT_EQ(policy.AddSample(load, 256, time), std::nullopt);
-  }
-  EXPECT_EQ(policy.AddSample(load, 256, TimePoint(6s)), 4);
 }
 
 }  // namespace

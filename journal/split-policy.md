@@ -1,0 +1,58 @@
+# When to split a namespace
+
+## Problem
+
+Version 0.4.0 split at a fixed load of 1,500, which is about 500 reference parts a second. One leader serves several times that. So a
+table with 1,600 parts/s on 12 nodes had 142 / 224 ms (p50 / p99) and cost $2.45 per million parts, and guarded inserts collapsed at
+2,400 a second, although one leader commits 8,000. No constant suits both a link of 20 MiB/s and one of 3 GiB/s.
+
+## Design
+
+`ShardPolicy` keeps the arithmetic of 0.4.0, with a measured capacity in place of the constant. A positive `split-load` supplies that
+number instead, which is how tests and simulators force splits.
+
+- The thread and the outgoing link use signals that existed: the standing queue of `RequestScheduler`, and `IsBandwidthScarce`. The
+  incoming link had none that the leader could see, so requests carry their send time.
+- `RequestMix` predicts the work of the busiest shard from up to 512 sampled requests. Each share of a transaction across shards counts
+  as 8 operations. That fits the simulated capacities of 4, 16 and 64 shards in [shards.md](shards.md#capacity). It was not calibrated on real machines.
+- The shard map stores the capacity, because a link that has no queue does not show how much room it has.
+
+## Gains
+
+These figures are simulated, with seed 1. The claims of plain ids were still serial in all of them, except in the last column's brackets.
+
+| Case | Fixed load of 1,500 | One leader | Measured |
+|---|---|---|---|
+| `target_one_table` | 141 / 223, merge p50 413, $2.44 | | Not split: 89 / 137, 131, $0.43 |
+| `target_guarded_inserts` | 13% of the rate | | Not split: the full rate at 81 / 147 |
+| `one_table`, 2,400 parts/s | 138 / 229, $1.73 | | Not split: 99 / 165, $0.35 |
+| 400 parts/s on 6 links of 30 MiB/s | Not split | 125 / 954, $1.37 | 165 / 291, $3.84 (88 / 190) |
+| 600 parts/s on the same | 206 / 3,577 | 277 / 1,263, $0.92 | 191 / 723, $2.27 (106 / 706) |
+| 100 parts of 800 KB a second on 6 links of 160 MiB/s | 175 / 309 | 168 / 409, $6.36 | 176 / 320, $15 |
+| The shared table of 150 nodes on 15 links of 160 MiB/s, 4,000 parts/s after a ramp* | 197 / 394 on 32 shards | | 193 / 369 on 34 shards |
+| 300 writers, parts of 1 KiB, from 200 to 20,000 a second at once* | p99 4,599 in the first second, then 124 / 192 | Does not keep up | 6,517, then 126 / 195 |
+| `one_table_congested_link`, committed fraction in seeds 1 to 5* | 0.25 to 0.94 | | 0.72 to 0.89 |
+
+\* Before the last refinements below.
+
+So a split at a full link lowers the publish p99, but doubles or triples the cost, and about doubles the median of merges. By those two
+measures, the default is still more than 10% worse than `max-shards` 1 there.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| The thread's utilization, with a limit of 85% or 92% | Batches grow with the load, so guarded inserts had a p99 of 147 ms at 100%. It split `one_table_burst`, whose one leader had 92 / 170, into 139 / 218. A truly overloaded simulated leader showed only 60% to 90%. |
+| `IsBandwidthScarce` alone | It is the median of 64 writes. In a flood, the leader was replaced before it became true. |
+| The callers report their last transit time | In a flood, the reports wait in the same queue, and showed 0 to 1 ms. The one-way delay showed 123 ms in the first interval. |
+| A full link must last for 1 s | Bypassed payloads, or a full log, hide it again in that time. The table with 400 parts/s oscillated with a period of 6 s, and was never split. |
+| The offered load exceeds the served one | It does so for ever once payloads bypass the leader, also at a good latency. It now only makes a split urgent. |
+| A split at a full link is sized like any other | During the ramp of 150 nodes, that gave 13 shards and 294 / 1,588 ms. Twice as many fixed it, together with a fix of the simulator, whose addresses had hidden the machines from placement. The two were not measured apart. |
+| Sampling the first 64 requests of each interval | The flood of 300 writers got 188 shards, probably because merges arrive in bursts. |
+| Acting on one interval | A leader with a tenth of its CPU split its table before it declared itself degraded, and that capacity would have kept the table split. Two equal intervals did not suffice either. Ignoring a leader that serves less than half of its recent peak prevents it in two of three seeds. |
+
+## Open
+
+- A capacity that is too low is never raised. Trying fewer shards from time to time would find that, but overload a table that needs them.
+- If every transaction starts with the same name, the first shard may see none of them. It then joins only after `join-delay`.
+- The split policy does not know whether the other nodes have room.
