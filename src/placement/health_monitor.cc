@@ -45,6 +45,7 @@ Task<> HealthMonitor::Run() {
     const uint64_t previous_count = std::exchange(work_count, dependencies_.traffic.work_count());
     congestion_.AddSample(now - due_time, now - start_time, work_count - previous_count,
                           tuning_.get_thread_cpu_time());
+    surge_.AddSample(now - start_time, work_count - previous_count);
     capacity_ = std::min(tuning_.capacity, capacity_ * kCapacityGrowthPerSample);
     if (dependencies_.pool.controller->repeat_budget().GetBytes(now) <
         RepeatBudget::kMaxBytes / 4) {
@@ -88,7 +89,8 @@ Task<> HealthMonitor::CheckSuspicion() {
   if (congestion_.HasSlowedDown() && co_await IsThreadAnOutlier()) {
     Degrade(congestion_.IsStarved() ? "its thread is saturated and gets almost no CPU time"
                                     : "its thread is saturated by no more than its usual work");
-  } else if ((is_store_path_slow_ || GetStoreDelay() > tuning_.slow_store_delay) &&
+  } else if ((is_store_path_slow_ ||
+              (GetStoreDelay() > tuning_.slow_store_delay && !surge_.IsRecent())) &&
              co_await IsStorePathAnOutlier()) {
     is_store_path_slow_ = true;
     Degrade("its requests to the store are far slower than those of its peers");

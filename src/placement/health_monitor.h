@@ -8,6 +8,7 @@
 #include "placement/gossip.h"
 #include "placement/placement_policy.h"
 #include "placement/store_check.h"
+#include "placement/surge_detector.h"
 #include "placement/traffic_meter.h"
 #include "runtime/coalescer.h"
 
@@ -61,6 +62,8 @@ class HealthMonitor {
   Runtime& runtime_ = dependencies_.pool.runtime;
   const PlacementTuning& tuning_ = dependencies_.policy.tuning();
   CongestionDetector congestion_{tuning_.max_thread_lag};
+  // A surge explains slow store requests, and would fill the link of the next leader too.
+  SurgeDetector surge_;
   double capacity_ = tuning_.capacity;
   TimePoint last_queue_time_ = runtime_.GetTime();  // In the network.
   TimePoint backlog_end_time_ = TimePoint::min();

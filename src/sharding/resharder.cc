@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "attempt/store_controller.h"
 #include "base/logging.h"
 #include "base/names.h"
 #include "format/shard_name.h"
