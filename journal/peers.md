@@ -119,3 +119,16 @@ while the previous commit is in flight.
   `deed-library-bench` take random slices of an 8 MiB random buffer; the latter's ten files have equal sizes.
 - **Faults.** The brownout includes a 412 for a write that was not applied and has no competitor, which is harsher than S3's
   documented behavior. It is one of seven write faults.
+
+## etcd beside the store
+
+`bench/peers/run_etcd.sh --systems deedstore pack-repeated --workloads shared --faults healthy --seeds 1 --duration 8` ran once on a quiet
+machine with 32 AMD EPYC cores. Four nodes published 533 parts/s to one table. Latencies are p50 / p99 in ms.
+
+| System | Publish | Merge | Rename | Resolve | $ per million |
+|---|---|---|---|---|---|
+| deedstore | 81 / 129 | 118 / 234 | 76 / 137 | 54 / 113 | 0.78 |
+| Repeated packs, with the names in etcd | 79 / 143 | 81 / 149 | 4 / 10 | 2 / 5 | 1.58 |
+
+etcd wins on merges, renames and resolves, which need no store request there. That server has no collector, receipts or TLS, and its three
+members had no delay between them.

@@ -19,7 +19,23 @@ number instead, which is how tests and simulators force splits.
 
 ## Gains
 
-These figures are simulated, with seed 1. The claims of plain ids were still serial in all of them, except in the last column's brackets.
+`bench/targets/measure_targets.py OLD NEW --warmup 4 --duration 8` ran real processes on a quiet virtual machine with 32 AMD EPYC cores,
+with seeds 11 to 13 and plain ids. No run had a violation or an unresolved operation.
+
+| Case | 0.4.0 | Measured policy | Target |
+|---|---|---|---|
+| `one-table`: publish | 141 / 220, 141 / 220, 141 / 222 | 87 / 137, 85 / 170, 89 / 156 | 85 / 150 |
+| Its merge p50; its cost | 397 to 412; $2.38 to $2.44 | 135 to 139; $0.43 to $0.44 | 300; $0.70 |
+| `guarded-8000` | Not run | The full rate at 114 / 305, 100 / 402, 112 / 468 | p99 200 |
+| `300-writers`, one run of 6 s after 12 s | 8,282 parts/s on 45 shards | 12,042 parts/s on 14 shards | |
+
+The first three rows were not split, so their remaining misses are those of one leader. In the last row, both runs were invalid and had
+latencies of seconds: the generator fell behind beside 300 node processes.
+
+In one run of `guarded-2400`, the default had 65 / 117 and $0.27. With `--split-load 1500` it had 216 / 309 and $2.75, and did not collapse as
+0.4.0 does. That difference to 0.4.0 comes from the index of shared locks and from the faster claims, which were not measured apart.
+
+The next figures are simulated, with seed 1. The claims of plain ids were still serial in all of them, except in the last column's brackets.
 
 | Case | Fixed load of 1,500 | One leader | Measured |
 |---|---|---|---|
@@ -37,6 +53,8 @@ These figures are simulated, with seed 1. The claims of plain ids were still ser
 
 So a split at a full link lowers the publish p99, but doubles or triples the cost, and about doubles the median of merges. By those two
 measures, the default is still more than 10% worse than `max-shards` 1 there.
+
+The last row gained most from [a separate fix](bugs/flood_degrades_each_leader.md).
 
 ## What failed
 
