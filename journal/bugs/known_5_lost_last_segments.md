@@ -49,6 +49,9 @@ successor (S98). A busy log costs no further request, and an isolated commit cos
 | Which position does a load need? | The one heard before its walk. A later one gives a false `corrupt`: `MUTANT_LATER_POSITION_COUNTS` in `model/lost_end.pml`. |
 | When is the empty segment due? | 1 s after the last record became durable. Counting from its send, as at first, added a write after each slow one. |
 
+The first version wrote the empty segment into a pool that had just been restored under its node, which was then `corrupt` after the restart
+(`tests/e2e/test_pool_identity.py`). The writer now reads its last segment first.
+
 A witness that arrives after the collector has folded the seal found another bug. The repair then retires the log at a later slot than the cut has, and every
 round failed with "the head does not match the seal". The collector now accepts such a head.
 

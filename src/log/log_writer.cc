@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "attempt/reader.h"
 #include "attempt/resolver.h"
 #include "attempt/store_controller.h"
 #include "base/errors.h"
@@ -48,6 +49,7 @@ LogWriter::LogWriter(PoolAccess& pool, LogId log, const LogOptions& options)
   OpenBatch(0);
   tasks_.Spawn(RunFlusher());
   tasks_.Spawn(StartDeferredTimers());
+  tasks_.Spawn(RereadLastRecords());
 }
 
 LogWriter::~LogWriter() = default;
@@ -427,9 +429,32 @@ TimePoint LogWriter::GetEmptySegmentTime() const {
   if (slots_.GetRepeatDistance(sent_position_) > 0) {
     return last_send_time_ + kIdleDelay;
   }
-  const bool needs_successor = stated_position_ < last_record_position_ &&
-                               last_record_position_ <= slots_.durable_position();
-  return needs_successor ? last_durable_time_ + kIdleDelay : kNoDeadline;
+  return stated_position_ < last_record_position_ && reread_position_ == last_record_position_
+             ? TimePoint::min()
+             : kNoDeadline;
+}
+
+// If the pool was restored from a copy, an empty segment would make that intact copy corrupt before
+// the process notices the restore (S27). So it is written only after its predecessor was found.
+Task<> LogWriter::RereadLastRecords() {
+  for (uint64_t position = 0;;) {
+    co_await advanced_.WaitUntil([&] {
+      return !is_ended_ && position < last_record_position_ &&
+             last_record_position_ <= slots_.proven_position();
+    });
+    if (pool_.runtime.GetTime() < last_durable_time_ + kIdleDelay) {
+      co_await SleepUntil(last_durable_time_ + kIdleDelay);
+      continue;
+    }
+    position = last_record_position_;
+    GetRequest request{.key = ObjectId::ForSegment(log_, position - 1).ToKey(),
+                       .range = ByteRange{.length = kTrailerBytes}};
+    const auto accept = [](const GetReply&) { return Status(); };
+    if ((co_await ReadVerified(pool_, std::move(request), accept, kNoDeadline)).ok()) {
+      reread_position_ = position;
+      flusher_wakeup_.NotifyAll();
+    }
+  }
 }
 
 TimePoint LogWriter::GetNextZonalSendTime() const {

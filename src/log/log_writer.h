@@ -159,6 +159,7 @@ class LogWriter {
   TimePoint GetEmptySegmentTime() const;
   TimePoint GetNextZonalSendTime() const;
   Task<> RunFlusher();
+  Task<> RereadLastRecords();
   Task<> StartDeferredTimers();
   Task<> WriteBatch(uint64_t sequence, std::optional<Permit> permit);
   Task<> WriteZonalBatch(uint64_t sequence);
@@ -183,6 +184,7 @@ class LogWriter {
   uint64_t sent_position_ = 0;
   uint64_t last_record_position_ = 0;  // After the last closed segment that is not empty.
   uint64_t stated_position_ = 0;       // The durable position in the last closed segment.
+  uint64_t reread_position_ = 0;       // After the last segment that RereadLastRecords has found.
   size_t unproven_bytes_ = 0;
   TimePoint last_send_time_;
   TimePoint last_durable_time_;
