@@ -318,7 +318,6 @@ This is a model-run comparison of the changed lines of the manual and the public
 | Promise | What 0.5.0 gives | Kind |
 |---|---|---|
 | OUT2 | A process that resumes from a memory snapshot can miss the reuse of a plain id in a split table, until its first write. That is a cost of the claim lease. | Open bug |
-| GW1, GW2, UPG1 | After a direct upgrade from 0.3, a retry of the SDKs for C++ and Rust executes again, or gets 412 from its own first try. Version 0.4.0 prevented both. | Regression, with an upgrade step |
 | GW2, GW7, UPG1 | The retry of a PUT with a checksum, or of a multipart call of 0.2, gets 400 if its first try committed before the upgrade. | Regression, with an upgrade step |
 | SEC4, GC7 | Views need only `read`. Such a token can keep removed bytes stored, make an erasure ask for `--end-views`, and use up the views that a backup needs. | Wider access |
 | ZON2 | By default, leaders answer nothing while two zonal buckets are unreachable. `zonal-fallback` gives the earlier behavior, with X4. | Availability instead of a loss |
@@ -337,3 +336,5 @@ This is a model-run comparison of the changed lines of the manual and the public
 | DMG6, DMG7 | A repair deletes its own lists of losses. A discard that may divide a transaction needs `--divide-transactions`. | Refusal instead of a loss |
 | POOL4 | A writer does not start if the store denies it the lifecycle rules. | Refusal instead of a loss |
 | REC2 | A takeover waits for a check of the store, which adds up to 0.15 s on average in the load simulator. | Changed bound |
+| SH2 | By default, a namespace splits only if it saturates its leader and would gain, and up to half a second later. A capacity that a slow machine has measured keeps it split. | Changed behavior |
+| REC8 | A path to the store that becomes slow just as the load doubles is noticed up to about 10 s later. | Changed bound |

@@ -111,12 +111,12 @@ The start coincides with the end of `degraded_duration`, but the cause is not es
 
 ## Changed since 0.4.0
 
-A model-run review by a reviewer who wrote none of the changes read the removed and changed lines from e178afc to b6b690ce. It built no C++, so
+A model-run review by a reviewer who wrote none of the changes read the removed and changed lines from e178afc to 96b60458. It built no C++, so
 the verdicts on C++ tests, mutants and models rest on reading. "Follows the manual" means that the check changed with a documented behavior.
 
 | Check | Verdict | Reason or change |
 |---|---|---|
-| Retries of calls that 0.3 has committed: two tests and two scripts (7325b1a0) | **Weakened** | They were deleted because format 4 fences older gateways, but the scripts stop the old node first. Both fail from 0.3.0 to 8005c5ba, one with a lost write. Both pass from 0.4.0. |
+| Retries of calls that 0.3 has committed: two tests and two scripts (7325b1a0) | Restored, with the code | They were deleted because format 4 fences older gateways, but the scripts stop the old node first. Both failed from 0.3.0 to 8005c5ba, one with a lost write, and pass with 42d58278. |
 | Retries of multipart calls of 0.2: one test and two scripts | **Weakened**, follows the manual | The test now starts with 0.4.0. From 0.2.0, all three retries get 400. |
 | The expected failures of lost last segments and of an unsafe store | Restored | Both bugs remain in part, but their tests had been replaced with those of the fixed cases. |
 | Three tests of slow links in `LogTest` | Restored | They compared the end with the writer's position instead of a constant. |
@@ -138,3 +138,10 @@ the verdicts on C++ tests, mutants and models rest on reading. "Follows the manu
 | `.ci/run` | As strict | It runs the same six stages side by side, and fails if any does. |
 | clang-tidy on concatenated sources | As strict | `.clang-tidy` is unchanged, and every source is still part of a main file. |
 | Mutants that quote moved code, `zonal_slot.pml` | As strict | They break the same rules. None was removed. |
+| Eight scenarios of split tables have `--split-load 1500` | Follows the manual | That was the default. Their limits remain, and each now requires a split. See below. |
+| `ShardPolicyTest` | As strict | Its tests moved, with the same assertions for a fixed `split-load`. |
+| `target_many_writers` runs 11 s instead of 16 s | No check was lost | It is new in this release, and had no `met` mark. |
+| The history checker skips copies of several sources beside older nodes | Follows the manual | Those releases lack S100. |
+
+Six of the eight scenarios also ran with seed 1 and `--split-load 0`. All met their limits of recovery and of absolute latency, two with exactly the permitted 3 s.
+Only `one_table_burst` split its table, so the ratios between shards did not apply. No scenario kills a leader during a split that the default policy has started.

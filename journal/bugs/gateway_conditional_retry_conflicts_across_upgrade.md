@@ -13,5 +13,5 @@ current object, which missed a replaced one.
 
 **Test.** `test_a_conditional_retry_does_not_conflict_with_a_try_that_left_no_marker`.
 
-**Since 0.5.0.** Format 4 fences the older gateways, so the code for their retries was deleted, with its tests and its script.
-The fence does not cover a first try that committed before the upgrade, so a direct upgrade from 0.3 has the bug again. The changelog has the upgrade step.
+**Since 0.5.0.** Format 4 fences the older gateways, so the fix was deleted before the release. That was wrong: the fence does not cover a first try that
+committed before the upgrade, and the script failed again. The lookup of the older receipt is back.

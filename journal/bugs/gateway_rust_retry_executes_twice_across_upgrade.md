@@ -15,7 +15,7 @@ what lets 0.3.0 acknowledge the call of a forked process without executing it.
 
 **Cost.** One more lookup for each retry of those SDKs, and for each write of their CRT client.
 
-**Test.** `test_a_call_executes_once_if_one_try_reaches_version_0_3`, whose second case is expected to fail, and the script of this name, which needs 0.3.0.
+**Test.** `test_a_call_executes_once_if_version_0_3_has_stored_its_receipt`, and the script of this name, which needs 0.3.0.
 
-**Since 0.5.0.** Format 4 fences the older gateways, so the code for their retries was deleted, with its tests and its script.
-The fence does not cover a first try that committed before the upgrade, so a direct upgrade from 0.3 has the bug again. The changelog has the upgrade step.
+**Since 0.5.0.** Format 4 fences the older gateways, so the fix was deleted before the release. That was wrong: the fence does not cover a first try that
+committed before the upgrade, and the script failed again. The lookup of the older receipt is back.
