@@ -164,7 +164,13 @@ std::string FindGarbage(Context& context, const std::set<std::string>& old_keys)
   const bool has_old_collector_key = std::ranges::any_of(
       old_keys, [](const std::string& key) { return ParseCollectorKey(key).has_value(); });
   const auto index_keys = has_old_collector_key ? GetIndexKeys(context) : std::set<std::string>();
+  // A busy collector always has one probe key (S99), which it keeps replacing.
+  const std::vector<std::string> probe_keys = objects.ListKeys("probe/");
+  const bool has_only_new_probe = probe_keys.size() == 1 && !old_keys.contains(probe_keys.front());
   for (const std::string& key : objects.ListKeys()) {
+    if (has_only_new_probe && key == probe_keys.front()) {
+      continue;
+    }
     if (IsGarbage(key, context, old_keys, index_keys)) {
       return key;
     }

@@ -183,6 +183,9 @@ class Collector::Actor {
           outcome.ok() && outcome->is_idle
               ? std::min(2 * interval_factor, context_.tuning.max_idle_interval_factor)
               : 1;
+      if (outcome.ok() && outcome->is_idle) {  // Otherwise an empty pool would never drain.
+        context_.host.DiscardProbeKey();
+      }
       if (!outcome.ok()) {
         co_await Sleep(runtime_, renewal_interval_);
       } else if (!outcome->is_behind) {

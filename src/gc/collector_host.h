@@ -20,6 +20,8 @@ class CollectorHost {
 
   // Fails, and stops the process, if the store has begun to ignore conditions (S99).
   virtual Task<Status> VerifyConditions(TimePoint deadline) = 0;
+  // Starts to delete the object that consecutive calls of VerifyConditions share.
+  virtual void DiscardProbeKey() {}
 
   // Gives the namespace a leader with an open log, unless it has one. That leader later drops the
   // earlier terms from the binding (S11).

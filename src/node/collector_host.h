@@ -24,6 +24,7 @@ class NodeCollectorHost final : public CollectorHost {
   Task<Status> VerifyConditions(TimePoint deadline) override {
     return conditions_.VerifyConditions(deadline);
   }
+  void DiscardProbeKey() override { conditions_.DiscardKey(); }
   Task<Status> AdoptNamespace(std::string namespace_name, TimePoint deadline) override;
 
  private:

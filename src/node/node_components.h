@@ -48,7 +48,7 @@ struct NodeComponents {
       options.mode,
       pool.CreateUniqueId(),
       GetMemberShardIndex(options.server_id, settings.member_shard_count())};
-  ConditionVerifier conditions{pool};
+  ConditionVerifier conditions{pool, tuning.store_monitor};
   LogTailCache tails{pool};
   PeerVerifier verifier{pool, identity, settings.member_shard_count()};
   PeerClient peers{pool, identity, tuning.peer, verifier, transport};

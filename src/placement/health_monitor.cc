@@ -84,6 +84,10 @@ bool HealthMonitor::IsStoreTroubled() const {
   return GetStoreDelay() > tuning_.slow_store_delay || IsLimited(dependencies_.pool);
 }
 
+bool HealthMonitor::AreWritesThrottled() const {
+  return dependencies_.pool.controller->writes().IsLimited();
+}
+
 Task<> HealthMonitor::CheckSuspicion() {
   const bool was_degraded = !dependencies_.policy.degradation().empty();
   if (congestion_.HasSlowedDown() && co_await IsThreadAnOutlier()) {

@@ -39,6 +39,7 @@ class HealthMonitor {
 
   // Returns true if the store is slow or limits this node, whoever else is affected.
   bool IsStoreTroubled() const;
+  bool AreWritesThrottled() const;
 
   // Returns true if calls to peers have hardly been delayed in the network for some time.
   bool HasSpareBandwidth() const;

@@ -29,6 +29,10 @@ Task<std::optional<pb::Reply>> PlacementService::Serve(const pb::Request& reques
   }
   if (request.has_probe_store()) {
     const Status status = co_await witness_check.Run(deadline);
+    if (health
+            .AreWritesThrottled()) {  // The caller shares that limit, so its path is not at fault.
+      co_return MakeErrorReply({StatusCode::kUnavailable, "the store throttles this witness"});
+    }
     co_return status.ok() ? MakeReply(pb::Reply::OK) : MakeErrorReply(status);
   }
   if (request.namespace_name().empty()) {

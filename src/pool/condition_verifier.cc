@@ -91,10 +91,14 @@ Future<Status> ConditionVerifier::JoinNextCheck() {
   return *next_result_;
 }
 
-Task<> ConditionVerifier::DeleteKey(TimePoint deadline) {
+void ConditionVerifier::DiscardKey() {
   if (key_ != nullptr) {
     key_->is_discarded.Set(true);
   }
+}
+
+Task<> ConditionVerifier::DeleteKey(TimePoint deadline) {
+  DiscardKey();
   co_await keys_.Join(0, deadline);
 }
 
@@ -117,7 +121,8 @@ Task<Status> ConditionVerifier::RunCheck(TimePoint start_time) {
   if (status.code() == StatusCode::kMissingObject) {  // The sweep has deleted the key.
     status = Status(StatusCode::kUnavailable, status.message());
   }
-  co_return co_await ConfirmStoreDefect(pool_, DescribeUndecidedCheck(kCreateCheck, status));
+  co_return co_await ConfirmStoreDefect(pool_, DescribeUndecidedCheck(kCreateCheck, status),
+                                        tuning_.timeout);
 }
 
 Task<Status> ConditionVerifier::CheckCurrentKey() {

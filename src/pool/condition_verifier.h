@@ -7,6 +7,7 @@
 
 #include "attempt/pool_access.h"
 #include "pool/probe_objects.h"
+#include "pool/store_safety.h"
 #include "runtime/condition.h"
 #include "runtime/task_scope.h"
 
@@ -16,7 +17,8 @@ namespace deed {
 // beside the writes of a takeover (S99). Concurrent callers share it.
 class ConditionVerifier {
  public:
-  explicit ConditionVerifier(PoolAccess& pool) : pool_(pool) {}
+  explicit ConditionVerifier(PoolAccess& pool, StoreMonitorTuning tuning = {})
+      : pool_(pool), tuning_(tuning) {}
 
   // Starts to create the key of the next checks, unless it exists.
   void PrepareKey();
@@ -30,7 +32,9 @@ class ConditionVerifier {
   // a new one if the detection has taken over a second.
   std::function<Task<Status>(TimePoint)> StartSealCheck();
 
-  // Deletes the key now, instead of at the end of its lifetime.
+  // Starts to delete the key once no check uses it, instead of at the end of its lifetime.
+  void DiscardKey();
+  // Also waits for the deletion.
   Task<> DeleteKey(TimePoint deadline);
 
  private:
@@ -52,6 +56,7 @@ class ConditionVerifier {
   Task<Status> CheckCurrentKey();
 
   PoolAccess& pool_;
+  const StoreMonitorTuning tuning_;
   Runtime& runtime_ = pool_.runtime;
   std::shared_ptr<ProbeKey> key_;
   // Checks overlap, so that no caller waits for an earlier one.

@@ -257,11 +257,11 @@ Task<Status> VerifyRejection(PoolAccess& pool, Attempt false_write, TimePoint de
   }
 }
 
-Task<Status> ConfirmStoreDefect(PoolAccess& pool, Status check_status) {
+Task<Status> ConfirmStoreDefect(PoolAccess& pool, Status check_status, Duration timeout) {
   if (check_status.GetDetail<StoreDefect>() == nullptr) {
     co_return check_status;
   }
-  co_await StopIfDefectRecurs(pool, StoreMonitorTuning().timeout, /*checks_lifecycle=*/false);
+  co_await StopIfDefectRecurs(pool, timeout, /*checks_lifecycle=*/false);
   DEED_CO_RETURN_IF_ERROR(pool.guard->status());
   co_return MakeError(StatusCode::kUnavailable,
                       "a check of the store failed, but its repetitions did not");

@@ -33,8 +33,9 @@ Task<Status> CheckStoreSafety(PoolAccess& pool, TimePoint deadline);
 Task<Status> VerifyRejection(PoolAccess& pool, Attempt false_write, TimePoint deadline);
 
 // Returns `check_status` unless it shows a defect. Then it repeats CheckConsistency, and stops the
-// process if that finds one too. Otherwise it fails with kUnavailable.
-Task<Status> ConfirmStoreDefect(PoolAccess& pool, Status check_status);
+// process if that finds one too. Otherwise it fails with kUnavailable. `timeout` is that of
+// StoreMonitorTuning.
+Task<Status> ConfirmStoreDefect(PoolAccess& pool, Status check_status, Duration timeout);
 
 // For a read-only process, which runs no monitor, but writes for an operator's command or to decide
 // a zonal slot. Each such write then follows a CheckStoreSafety from the last minute.

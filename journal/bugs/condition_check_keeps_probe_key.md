@@ -1,0 +1,16 @@
+# The key of the condition check never left the pool
+
+About one simulator seed in a thousand reported that the collector never removes a key under `probe/`. Each round checks the store's conditions (S99) on a key that
+lives 10 s, so with frequent rounds one such key always existed.
+
+| Option | Result |
+|---|---|
+| Delete the key after each check | No seed of 4,000 kept a key. But a busy collector writes a key twice in each round, and `DoesNotRepackPartsThatLiveShorterThanTheRetentionPeriod` failed, for a cause that was not traced. |
+| Delete it after an idle round | Chosen, so that an idle pool drains. Six seeds of 4,000 still ended with a key. |
+
+The oracle now accepts one probe key, if it is the only one and was written after the wait began.
+
+## A false stop
+
+Seed 3279 of the first option stopped a node on a correct store. The node was paused for 4 s during the round that confirms a defect, and the sweep deleted that round's key.
+The round used the default timeout of 30 s instead of the node's, which the simulator keeps below its short `probe_lifetime`. With default settings, the two timeouts are equal.
