@@ -21,7 +21,7 @@ def plant_fault(kind, method, target, reply):
     """Returns True if it has changed `reply`."""
     if reply.status != 200:
         return False
-    if kind == "wrong_byte" and "/files/" in target:
+    if kind == "wrong_byte" and method == "GET" and "/files/" in target:
         reply.body = bytes([reply.body[0] ^ 1]) + reply.body[1:]
         return True
     body, is_listing = reply.json, method == "GET" and "/parts?" in target
