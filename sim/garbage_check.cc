@@ -138,7 +138,9 @@ std::string FindZonalGarbage(Context& context, const std::set<std::string>& old_
 }
 
 // Describes one thing that remains to be collected. Returns an empty string if there is none.
-std::string FindGarbage(Context& context, const std::set<std::string>& old_keys) {
+// `first_probe_key` keeps, between calls, the first probe key that was the only thing left.
+std::string FindGarbage(Context& context, const std::set<std::string>& old_keys,
+                        std::string& first_probe_key) {
   ObjectTable& objects = context.cluster.server().objects();
   for (const std::string& key : objects.ListKeys("members/")) {
     const auto shard =
@@ -175,7 +177,14 @@ std::string FindGarbage(Context& context, const std::set<std::string>& old_keys)
       return key;
     }
   }
-  return FindZonalGarbage(context, old_keys);
+  if (std::string garbage = FindZonalGarbage(context, old_keys);
+      !garbage.empty() || !has_only_new_probe) {
+    return garbage;
+  }
+  if (first_probe_key.empty()) {
+    first_probe_key = probe_keys.front();
+  }
+  return first_probe_key == probe_keys.front() ? first_probe_key : "";
 }
 
 }  // namespace
@@ -200,12 +209,13 @@ void CheckGarbageIsCollected(Context& context) {
   for (const auto& [id, log] : context.store_oracle.logs()) {
     empty_slot_budget += log.is_sealed ? kMaxPipelineDepth : 0;
   }
+  std::string first_probe_key;
   uint64_t candidate_count = 0;
   uint64_t last_round = 0;
   int partial_round_count = 0;
   uint64_t unfolded_count = UINT64_MAX;  // After `last_round`.
   while (!scheduler.RunUntil(has_violation, 1s + interval)) {
-    const std::string garbage = FindGarbage(context, old_keys);
+    const std::string garbage = FindGarbage(context, old_keys, first_probe_key);
     if (garbage.empty()) {
       return;
     }

@@ -8,7 +8,8 @@ lives 10 s, so with frequent rounds one such key always existed.
 | Delete the key after each check | No seed of 4,000 kept a key. But a busy collector writes a key twice in each round, and `DoesNotRepackPartsThatLiveShorterThanTheRetentionPeriod` failed, for a cause that was not traced. |
 | Delete it after an idle round | Chosen, so that an idle pool drains. Six seeds of 4,000 still ended with a key. |
 
-The oracle now accepts one probe key, if it is the only one and was written after the wait began.
+The oracle was wrong to require a moment without any probe key. Its first replacement accepted one new key, which a review found less strict, since that key might leak.
+It now accepts a sole new key only after it has seen the deletion of an earlier such key. No test covers the deletion after an idle round.
 
 ## A false stop
 
