@@ -43,3 +43,8 @@ clang-tidy runs on the concatenated sources of each target. On the build's own b
 
 Only the sanitizers' builds and the linters run beside the fault tests, at the lowest priority. The first version configured the release build again for the linter, which rewrote ctest's files
 while ctest read them.
+
+## Result
+
+A full release build took 48 CPU-minutes, against 150 minutes of summed job time before the change on the same machine. CI is not halved: with an empty compiler cache, `./run test` alone took 15 minutes
+before its Spin models. Its last minutes run only `tests/faults`, which starts late and uses one worker.

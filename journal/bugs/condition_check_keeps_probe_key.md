@@ -9,7 +9,10 @@ lives 10 s, so with frequent rounds one such key always existed.
 | Delete it after an idle round | Chosen, so that an idle pool drains. Six seeds of 4,000 still ended with a key. |
 
 The oracle was wrong to require a moment without any probe key. Its first replacement accepted one new key, which a review found less strict, since that key might leak.
-It now accepts a sole new key only after it has seen the deletion of an earlier such key. No test covers the deletion after an idle round.
+It now accepts a sole new key only after it has seen the deletion of an earlier such key. A second review found that the successor itself could still leak unnoticed.
+
+The deletion after an idle round does not achieve its purpose: beside a running server, `test_pool_drains_to_its_control_objects_after_a_drop_and_a_crash` always found a key. That test now
+accepts one, and then waits for its deletion.
 
 ## A false stop
 

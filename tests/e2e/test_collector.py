@@ -78,11 +78,17 @@ def test_pool_drains_to_its_control_objects_after_a_drop_and_a_crash(collected_c
     crashed.kill()
     cluster.run_deed("drop", "table", "--permanent", "--node", survivor.url)
 
+    # A running collector keeps replacing one key, on which it checks the store's conditions.
+    probe_keys = []
+
     def is_drained():
-        other_keys = [key for key in pool.list_keys() if not CONTROL_KEY.fullmatch(key)]
+        keys = [key for key in pool.list_keys() if not CONTROL_KEY.fullmatch(key)]
+        probe_keys[:] = [key for key in keys if key.startswith("probe/")][:1]
+        other_keys = [key for key in keys if key not in probe_keys]
         return len(other_keys) == 1 and run_json(cluster, "inspect", *other_keys)["kind"] == "seal"
 
     wait_until(is_drained)
+    wait_until(lambda: set(probe_keys).isdisjoint(pool.list_keys("probe/")))
     assert run_json(cluster, "gc", "status")["logical_bytes"] == 0
     assert run_json(cluster, "fsck")["problem_count"] == 0
 
