@@ -1,1 +1,1 @@
-deed_add_layer(catalog deed_format)
+deed_add_layer(catalog deed_sorted)

@@ -25,9 +25,7 @@ OperationId GetFirstKeyEntry(const OperationId& id) {
 template <typename Message>
 Status DecodeRangeOfSpan(const pb::ReceiptRun& run, const RunRange& range,
                          std::string_view span_bytes, Message& message) {
-  const std::string_view bytes =
-      span_bytes.substr(std::min(range.offset, span_bytes.size()), range.size);
-  DEED_RETURN_IF_ERROR(VerifyRunRange(range, bytes));
+  DEED_ASSIGN_OR_RETURN(const std::string_view bytes, ExtractRunRange(range, span_bytes));
   return DecodeRunRange(run, bytes, message);
 }
 
@@ -65,14 +63,6 @@ RunRange GetBlockRange(const pb::ReceiptRunIndex& index, int block_index) {
   DEED_CHECK(block_index < index.block_ends_size());
   const uint64_t offset = block_index == 0 ? 0 : index.block_ends(block_index - 1);
   return {offset, index.block_ends(block_index) - offset, index.block_crc32cs(block_index)};
-}
-
-Status VerifyRunRange(const RunRange& range, std::string_view bytes) {
-  if (bytes.size() != range.size || ComputeCrc32c(bytes) != range.crc32c) {
-    return MakeError(StatusCode::kCorrupt,
-                     "corrupt object: offset {} of a receipt run fails its checksum", range.offset);
-  }
-  return {};
 }
 
 Status DecodeRunRange(const pb::ReceiptRun& run, std::string_view bytes,

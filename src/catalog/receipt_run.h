@@ -11,6 +11,7 @@
 #include "deed/operation_id.h"
 #include "deed/status.h"
 #include "format/records.pb.h"
+#include "sorted/sorted_run.h"
 
 namespace deed {
 
@@ -27,18 +28,10 @@ uint32_t ComputeFingerprint(const pb::ReceiptRun& run, const OperationId& entry)
 // Returns the key of the object that holds `run`, which a ReceiptRunList has accepted.
 std::string GetRunKey(const pb::ReceiptRun& run);
 
-// The index or a block of a run.
-struct RunRange {
-  uint64_t offset = 0;  // Relative to the span.
-  uint64_t size = 0;
-  uint32_t crc32c = 0;
-};
-
 RunRange GetIndexRange(const pb::ReceiptRun& run);
 RunRange GetBlockRange(const pb::ReceiptRunIndex& index, int block_index);
 
 // These fail with kCorrupt. The decoders take the verified bytes of a range of `run`.
-Status VerifyRunRange(const RunRange& range, std::string_view bytes);
 Status DecodeRunRange(const pb::ReceiptRun& run, std::string_view bytes,
                       pb::ReceiptRunIndex& index);
 Status DecodeRunRange(const pb::ReceiptRun& run, std::string_view bytes, pb::ReceiptBlock& block);

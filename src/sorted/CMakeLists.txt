@@ -1,0 +1,1 @@
+deed_add_layer(sorted deed_format)

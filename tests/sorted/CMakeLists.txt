@@ -1,0 +1,1 @@
+deed_add_test(sorted deed_sorted)
