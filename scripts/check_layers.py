@@ -11,7 +11,7 @@ PROTOCOL_LAYERS = {
     for name in (
         *("attempt", "zonal", "catalog", "log", "pool", "data", "gc", "replica", "peer", "leader"),
         *("placement", "sharding", "routing", "repack", "unload", "node", "fsck", "repair"),
-        *("feed", "service", "copy", "migration", "backup"),
+        *("flow", "feed", "service", "copy", "migration", "backup"),
     )
 }
 

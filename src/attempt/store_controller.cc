@@ -45,6 +45,15 @@ std::optional<size_t> StoreController::GetRejectedBodyBytes() const {
                                                      : std::nullopt;
 }
 
+LinkState StoreController::GetLinkState() const {
+  if (IsBandwidthScarce()) {
+    return LinkState::kCongested;
+  }
+  return repeat_budget_.GetBytes(runtime_.GetTime()) < RepeatBudget::kMaxBytes / 4
+             ? LinkState::kBusy
+             : LinkState::kSpare;
+}
+
 bool StoreController::IsBandwidthScarce() const {
   const Duration base_latency = std::max(
       {small_writes_.median(), kWriteToReadLatencyRatio * small_reads_.median(), kMinQueueDelay});

@@ -13,6 +13,7 @@
 #include "base/log_throttle.h"
 #include "deed/node.h"
 #include "deed/status.h"
+#include "flow/link_state.h"
 #include "runtime/transfer_progress.h"
 
 namespace deed {
@@ -57,6 +58,9 @@ class StoreController {
   void RecordRejectedBody(size_t size_bytes);
   // Returns the least size that the store has lately rejected as too large.
   std::optional<size_t> GetRejectedBodyBytes() const;
+
+  // The one congestion signal of the process.
+  LinkState GetLinkState() const;
 
   // Returns true if large writes are much slower than small requests and their size explain, so
   // that optional bytes would delay the others.

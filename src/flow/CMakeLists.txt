@@ -1,0 +1,1 @@
+# This layer has only headers.
