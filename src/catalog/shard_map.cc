@@ -55,7 +55,7 @@ uint32_t GetShardOfName(const pb::ShardMap& map, uint32_t generation, std::strin
   const uint32_t count = entry.previous_shard_count() > 0 && name > entry.last_moved_name()
                              ? entry.previous_shard_count()
                              : GetShardCount(map, generation);
-  return count == 1 ? 0 : GetShardOfHash(HashName(name), count);
+  return count == 1 ? 0 : GetShardOfHash(HashShardKey(name, entry.shard_key_delimiter()), count);
 }
 
 uint32_t GetGenerationOfId(const pb::ShardMap& map, std::string_view operation_id) {

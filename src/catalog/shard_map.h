@@ -15,6 +15,12 @@ namespace deed {
 
 inline uint32_t GetCurrentGeneration(const pb::ShardMap& map) { return map.generations_size(); }
 
+// Returns the delimiter with which the current generation has divided the names.
+inline std::string_view GetShardKeyDelimiter(const pb::ShardMap& map) {
+  return map.generations().empty() ? std::string_view()
+                                   : map.generations().rbegin()->shard_key_delimiter();
+}
+
 // For a mixed generation, returns the count that the change leads to.
 uint32_t GetShardCount(const pb::ShardMap& map, uint32_t generation);
 

@@ -116,6 +116,7 @@ PartFields SerializedPart::GetFields() const {
   fields.commit_time_ms = reader.ReadInteger(pb::Part::kCommitTimeMsFieldNumber);
   fields.content = ReadContent(reader.ReadBytes(pb::Part::kContentFieldNumber));
   fields.attributes = reader.ReadRepeated(pb::Part::kAttributesFieldNumber);
+  fields.ttl_ms = reader.ReadInteger(pb::Part::kTtlMsFieldNumber);
   return fields;
 }
 
@@ -143,12 +144,15 @@ PartPointer SerializePart(const pb::Part& part) {
 
 PartPointer SerializePart(const PartFields& fields) {
   const std::string head = EncodeHead(fields);
+  std::string tail;
+  AppendInteger(pb::Part::kTtlMsFieldNumber, fields.ttl_ms, tail);
   const ContentFields& content = fields.content;
-  SerializedPart* serialized = SerializedPart::Allocate(
-      head.size() + content.files.size() + content.spans.size() + fields.attributes.size());
+  SerializedPart* serialized =
+      SerializedPart::Allocate(head.size() + content.files.size() + content.spans.size() +
+                               fields.attributes.size() + tail.size());
   char* end = serialized->data();
-  for (const std::string_view piece :
-       {std::string_view(head), content.files, content.spans, fields.attributes}) {
+  for (const std::string_view piece : {std::string_view(head), content.files, content.spans,
+                                       fields.attributes, std::string_view(tail)}) {
     end = std::copy(piece.begin(), piece.end(), end);
   }
   return serialized;

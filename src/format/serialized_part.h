@@ -35,6 +35,8 @@ struct ContentFields {
 struct PartFields {
   // Returns the first position of its shard that has the part (S15).
   uint64_t GetBoundIndex() const { return bound_index == 0 ? index : bound_index; }
+  // Returns UINT64_MAX for a part without a TTL.
+  uint64_t GetExpiryTimeMs() const { return ttl_ms == 0 ? UINT64_MAX : commit_time_ms + ttl_ms; }
 
   std::string_view name;
   uint64_t term = 0;
@@ -46,6 +48,7 @@ struct PartFields {
   uint64_t commit_time_ms = 0;
   ContentFields content;
   std::string_view attributes;  // Serialized with their tags.
+  uint64_t ttl_ms = 0;
 };
 
 class SerializedPart;
