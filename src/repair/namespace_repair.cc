@@ -282,6 +282,14 @@ class NamespaceRepair {
     co_return is_final;
   }
 
+  // S108. The shards of one namespace have no links, and their transactions have no intents if one
+  // leader logs them. So no remaining object needs to show a divided one.
+  bool HasLossInSplitNamespace() const {
+    return std::ranges::any_of(plans_, [](const auto& entry) {
+      return !entry.second.salvage.losses.empty() && GetShardNumber(entry.first) != 0;
+    });
+  }
+
   Task<Status> AddSharedTransactions() {
     SharedTransactions transactions;
     for (const auto& [name, plan] : plans_) {
@@ -298,7 +306,8 @@ class NamespaceRepair {
     for (const auto& [name, partners] : trace_.partner_tables) {
       transactions.AddPartners(name, partners);
     }
-    has_divided_transaction_ = !transactions.ListDividedTries().empty();
+    has_divided_transaction_ =
+        !transactions.ListDividedTries().empty() || HasLossInSplitNamespace();
     for (auto& [name, loss] : transactions.ListLosses()) {
       has_divided_transaction_ = true;
       Salvage& salvage = plans_.at(name).salvage;

@@ -102,13 +102,6 @@ Task<Status> PartialLog::FindEnd() {
   co_return Status();
 }
 
-bool PartialLog::DetectMissingSeal(const TermKey& term) {
-  if (lacks_required_seal_) {
-    terms_with_missing_seal_.insert(term);
-  }
-  return terms_with_missing_seal_.contains(term);
-}
-
 // Returns nullopt if neither the previous segment nor a checkpoint at `slot` tells.
 Task<Result<std::optional<uint32_t>>> PartialLog::FindRepeatDistance(uint64_t slot) {
   if (slot == 0 || surveyed_.IsRetired()) {
@@ -163,6 +156,7 @@ Task<Status> PartialLog::Seal() {
   }
   DEED_CO_ASSIGN_OR_RETURN(surveyed_.head,
                            co_await FenceHead(context_.pool, id_, context_.GetDeadline()));
+  surveyed_.min_end_position += std::exchange(is_end_lost_, false) ? 1 : 0;
   while (true) {
     DEED_CO_RETURN_IF_ERROR(co_await Scan());
     if (is_sealed()) {

@@ -43,9 +43,12 @@ class PartialLog {
   // it has not deleted yet, in any order.
   Task<Status> VisitRecentSegments(std::function<void(const pb::Segment&)> visit);
 
-  // Returns true if a slot that a sealer must fill is empty, or was at an earlier call for `term`.
-  // So the repair's own seal does not hide that the end of `term` was lost.
-  bool DetectMissingSeal(const TermKey& term);
+  // Returns true if a slot that a sealer must fill is empty.
+  bool lacks_required_seal() const { return lacks_required_seal_; }
+
+  // Makes Seal leave an empty slot before its seals, which state that slot to be durable. So later
+  // repairs and loads still find that the end of the log is lost.
+  void RecordLostEnd() { is_end_lost_ = true; }
 
   LogId id() const { return id_; }
   const pb::Head& head() const { return surveyed_.head; }
@@ -75,7 +78,7 @@ class PartialLog {
   pb::LogCut::Sealed sealed_;
   std::vector<uint64_t> unsealed_slots_;
   bool lacks_required_seal_ = false;
-  std::set<TermKey> terms_with_missing_seal_;
+  bool is_end_lost_ = false;
   std::vector<uint64_t> damaged_seals_;  // After the end.
   std::set<uint64_t> copied_slots_;
   std::map<uint64_t, uint64_t> durable_positions_;  // What the object in each slot states.

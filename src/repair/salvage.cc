@@ -195,8 +195,9 @@ class Salvager {
   Task<Status> ReplayLog(PartialLog& log, uint64_t position, Salvage& salvage) {
     DEED_CO_ASSIGN_OR_RETURN(PartialLog::SegmentMap segments, co_await log.ReadSegments(position));
     // S10: a term that has a successor ended with a release or a seal.
-    bool is_end_lost = salvage.replica.term() < locations_.last_term &&
-                       log.DetectMissingSeal({name_, salvage.replica.term()});
+    const bool lacks_seal =
+        salvage.replica.term() < locations_.last_term && log.lacks_required_seal();
+    bool is_end_lost = lacks_seal;
     // S77: an empty last slot stands for all later ones too, which its checkpoint does not cover.
     if (position == log.end_position() && position > log.head().floor() &&
         IsInAbandonedSet(log.id())) {
@@ -229,6 +230,9 @@ class Salvager {
             co_await LoadSegments(context_.pool.runtime, record, salvage.replica));
         record.clear();
       }
+    }
+    if (lacks_seal && !salvage.replica.is_released()) {
+      log.RecordLostEnd();
     }
     co_return Status();
   }
