@@ -1,6 +1,7 @@
 /*
  * One transaction copies two tables with different leaders, while a writer renames a part from one
- * to the other and back, and the leaders change.
+ * to the other and back, and the leaders change. Table 1 is absent until the first rename, and an
+ * absent table is not locked.
  *
  * Property (S100): the copies of a committed transaction together have the part exactly once.
  *
@@ -10,12 +11,13 @@
  */
 
 bit table_of_part;
+bit has_binding;   /* table 1 */
 bit is_locked[2];  /* in the leader's memory */
 bit has_intent[2]; /* in its log */
 
 active proctype rename_part() {
     do
-    :: d_step { !is_locked[0] && !is_locked[1] -> table_of_part = 1 - table_of_part }
+    :: d_step { !is_locked[0] && !is_locked[1] -> has_binding = 1; table_of_part = 1 - table_of_part }
     od
 }
 
@@ -45,12 +47,23 @@ inline prepare_source(table) {
 
 active proctype copy_tables() {
     byte copy_count;
+    bit is_absent;
     do
     :: copy_count = 0;
-        read_source(0); read_source(1);
-        prepare_source(0); prepare_source(1);
+        is_absent = 0;
+        if
+        :: has_binding ->
+            read_source(0); read_source(1);
+            prepare_source(0); prepare_source(1)
+        :: else ->
+            read_source(0); prepare_source(0);
+#ifdef REACH_PART_IN_NEW_TABLE
+            assert(!(has_intent[0] && copy_count == 0));
+#endif
+            is_absent = !has_binding
+        fi;
         d_step {
-            assert(!(has_intent[0] && has_intent[1]) || copy_count == 1);
+            assert(!(has_intent[0] && (has_intent[1] || is_absent)) || copy_count == 1);
 #ifdef REACH_COMMIT_AFTER_RENAME
             assert(!(has_intent[0] && has_intent[1] && table_of_part == 1));
 #endif

@@ -162,13 +162,15 @@ Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::N
   ShardLeaderPointer home = preparation.session->Find(preparation.home_id);
   DEED_CO_RETURN_IF_ERROR(co_await SelectLockedSources(preparation, deadline));
   DEED_CO_RETURN_IF_ERROR(co_await ReadCopiedParts(preparation, deadline));
-  if (need == Preparation::Need::kCopiedParts) {
+  if (need == Preparation::Need::kCopiedParts && preparation.ignored_sources.empty()) {
     co_return Status();
   }
   preparation.transaction =
       std::make_unique<DistributedTransaction>(commit_, preparation.session, std::move(home));
-  co_return co_await preparation.transaction->Prepare(
-      request, preparation.locked_names, std::move(preparation.input), preparation.pin(), deadline);
+  DEED_CO_RETURN_IF_ERROR(co_await preparation.transaction->Prepare(
+      request, preparation.locked_names, std::move(preparation.input), preparation.pin(),
+      deadline));
+  co_return co_await ConfirmAbsence(preparation.ignored_sources, deadline);
 }
 
 Task<Status> OperationPreparer::WaitForUnlock(ShardLeaderPointer shard, TimePoint deadline) {
@@ -180,7 +182,7 @@ Task<Status> OperationPreparer::WaitForUnlock(ShardLeaderPointer shard, TimePoin
                   QuoteText(FormatShardName(shard->namespace_name())));
 }
 
-// A lock would create an absent namespace. A copy that needs such a source is refused without one.
+// A lock would create an absent namespace, so such a source counts as empty without one.
 Task<Status> OperationPreparer::SelectLockedSources(Preparation& preparation, TimePoint deadline) {
   const pb::Operation& operation = preparation.operation;
   std::map<std::string, std::vector<int>> mutation_indexes;  // By source namespace.
@@ -197,17 +199,37 @@ Task<Status> OperationPreparer::SelectLockedSources(Preparation& preparation, Ti
   const auto select = [&](size_t /*index*/) -> Task<Status> {
     const auto& [name, indexes] = *next_source++;
     DEED_CO_ASSIGN_OR_RETURN(const bool has_binding, co_await reader_.HasBinding(name, deadline));
+    if (has_binding) {
+      preparation.locked_names.insert(name);
+      co_return Status();
+    }
     for (const int index : indexes) {
-      if (has_binding || operation.mutations(index).ignore_missing()) {
-        preparation.locked_names.insert(name);
-      } else {
-        preparation.input.copied_parts.try_emplace(index);
-        preparation.input.unwritten_sources.insert(name);
-      }
+      preparation.input.copied_parts.try_emplace(index);
+    }
+    preparation.input.unwritten_sources.insert(name);
+    if (std::ranges::all_of(
+            indexes, [&](int index) { return operation.mutations(index).ignore_missing(); })) {
+      preparation.ignored_sources.push_back(name);
     }
     co_return Status();
   };
   co_return co_await RunInParallel(runtime_, mutation_indexes.size(), 256, select);
+}
+
+// S100. No binding is ever deleted. So a namespace that has none after the other sources were
+// locked was absent while they had their locked state, and no part has moved from them into it.
+Task<Status> OperationPreparer::ConfirmAbsence(const std::vector<std::string>& namespace_names,
+                                               TimePoint deadline) {
+  const auto confirm = [&](size_t index) -> Task<Status> {
+    const std::string& name = namespace_names[index];
+    DEED_CO_ASSIGN_OR_RETURN(const bool has_binding, co_await reader_.HasBinding(name, deadline));
+    runtime_.Count<"node.sources_created_during_copy">(has_binding ? 1 : 0);
+    co_return has_binding
+        ? MakeError(StatusCode::kUnavailable,
+                    "source namespace {} was created during the transaction", QuoteText(name))
+        : Status();
+  };
+  co_return co_await RunInParallel(runtime_, namespace_names.size(), 256, confirm);
 }
 
 Task<Status> OperationPreparer::ReadCopiedParts(Preparation& preparation, TimePoint deadline) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "catalog/planner.h"
 #include "routing/sharded_reader.h"
@@ -36,6 +37,8 @@ class Preparation {
   const ShardId home_id;
   // The mutated namespaces, and the sources that cannot be read at one instant otherwise.
   std::set<std::string> locked_names;
+  // The absent namespaces that only clones with `ignore_missing` read. They are not locked.
+  std::vector<std::string> ignored_sources;
   PlannerInput input;
   ShardLeaderPointer blocking_shard;  // For kStoredParts and kUnlock.
   std::unique_ptr<DistributedTransaction> transaction;
@@ -63,6 +66,7 @@ class OperationPreparer {
 
  private:
   Task<Status> SelectLockedSources(Preparation& preparation, TimePoint deadline);
+  Task<Status> ConfirmAbsence(const std::vector<std::string>& namespace_names, TimePoint deadline);
   Task<Status> ReadCopiedParts(Preparation& preparation, TimePoint deadline);
   Task<Status> ReadSource(Preparation& preparation, int mutation_index, TimePoint deadline);
 

@@ -8,6 +8,14 @@
 namespace deed {
 namespace {
 
+Mutation CreateOptionalClone(const std::string& source, const std::string& target) {
+  return Clone{.namespace_name = source,
+               .name = "moved",
+               .to_name = "moved",
+               .to_namespace = target,
+               .ignore_missing = true};
+}
+
 // Each of the tables "a" and "b" has a leader of its own, and a third node copies them.
 class CopySourceTest : public ::testing::Test {
  protected:
@@ -66,13 +74,51 @@ TEST_F(CopySourceTest, RefusedCopiesCreateNoSource) {
 }
 
 TEST_F(CopySourceTest, ClonesOfOneTransactionHaveARenamedPartOnce) {
-  ExpectOneCopyOfThePart([](const std::string& source, const std::string& target) {
-    return Clone{.namespace_name = source,
-                 .name = "moved",
-                 .to_name = "moved",
-                 .to_namespace = target,
-                 .ignore_missing = true};
-  });
+  ExpectOneCopyOfThePart(CreateOptionalClone);
+}
+
+TEST_F(CopySourceTest, CloneWithIgnoreMissingCreatesNoSource) {
+  sim::SimNode& node = *nodes_[2];
+  EXPECT_THAT(Publish(*nodes_[1], "present", "moved"), IsCommitted());
+  EXPECT_THAT(Commit(node, {{CreateOptionalClone("missing", "copy"),
+                             CreateOptionalClone("present", "copy")}}),
+              IsCommitted());
+  EXPECT_THAT(ListNames(node, "copy"), testing::ElementsAre("moved"));
+  EXPECT_THAT(
+      node.Run(node.core().ListNamespaces({.prefix = "missing"}, node.runtime().GetTime() + 30s))
+          ->namespace_names,
+      testing::IsEmpty());
+}
+
+// The copying node receives the absence of the binding so late that a rename fits in between.
+TEST(AbsentSourceTest, PartThatMovesIntoANewSourceIsClonedOnce) {
+  sim::Cluster cluster{{.latency = kS3Latency}};
+  sim::SimNode& renaming_node = cluster.StartNode("renaming");
+  sim::SimNode& copying_node = cluster.StartNode("copying");
+  const auto rename = [&](std::string source, std::string target, Duration delay) -> Task<> {
+    co_await Sleep(renaming_node.runtime(), delay);
+    EXPECT_THAT(ExpectOutcome(co_await renaming_node.core().Commit(
+                    {{Rename{source, "moved", "moved", target}}})),
+                IsCommitted());
+  };
+  for (int index = 0; index < 30; ++index) {
+    const std::string old_source = fmt::format("old{}", index);
+    const std::string new_source = fmt::format("recent{}", index);
+    const std::string target = fmt::format("copy{}", index);
+    cluster.server().SetFaults({});
+    ASSERT_THAT(Publish(renaming_node, old_source, "moved"), IsCommitted());
+    ASSERT_THAT(Publish(copying_node, old_source, "other"), IsCommitted());
+    ASSERT_THAT(Publish(copying_node, target, "other"), IsCommitted());
+    cluster.server().SetFaults(
+        {{.key_prefix = "namespaces/", .client = "copying", .latency_multiplier = 50}});
+    renaming_node.tasks().Spawn(rename(old_source, new_source, index * 30ms));
+    ASSERT_THAT(Commit(copying_node, {{CreateOptionalClone(old_source, target),
+                                       CreateOptionalClone(new_source, target)}}),
+                IsCommitted());
+    ASSERT_THAT(ListNames(copying_node, target), testing::ElementsAre("moved", "other"));
+    cluster.scheduler().RunFor(3s);
+  }
+  EXPECT_GT(cluster.GetCounters()["node.sources_created_during_copy"], 0);
 }
 
 }  // namespace
