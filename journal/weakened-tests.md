@@ -142,6 +142,7 @@ the verdicts on C++ tests, mutants and models rest on reading. "Follows the manu
 | `ShardPolicyTest` | As strict | Its tests moved, with the same assertions for a fixed `split-load`. |
 | `target_many_writers` runs 11 s instead of 16 s | No check was lost | It is new in this release, and had no `met` mark. |
 | The history checker skips copies of several sources beside older nodes | Follows the manual | Those releases lack S100. |
+| The simulator and the history checker pass `allow_empty` to a restore whose expected state has no part | Follows the manual | Such a restore of a prefix now fails in every interface. |
 
 Six of the eight scenarios also ran with seed 1 and `--split-load 0`. All met their limits of recovery and of absolute latency, two with exactly the permitted 3 s.
 Only `one_table_burst` split its table, so the ratios between shards did not apply. No scenario kills a leader during a split that the default policy has started.

@@ -322,7 +322,8 @@ Task<> CheckedViews::UndoDrop(std::chrono::milliseconds timeout) {
                     .to_namespace = {},
                     .before = drop.operation_id,
                     .prefix = drop.prefix,
-                    .timeout = timeout},
+                    .timeout = timeout,
+                    .allows_empty = drop.versions.empty()},
                    drop.versions, end_time);
 }
 

@@ -78,6 +78,9 @@ struct RestoreRequest {
   // For a caller that may send a request twice: any new id. Once a request with this id has
   // committed a transaction, the others only continue the restore, and never restart it.
   std::optional<OperationId> call_id = {};
+  // If false, the request fails with kNotFound if `prefix` is not empty and the state has no part
+  // with it, since that usually is a misspelling. A dry run and `start_after` imply true.
+  bool allows_empty = false;
 };
 
 struct RestoreReport {

@@ -9,6 +9,7 @@
 #include "base/names.h"
 #include "catalog/change_index.h"
 #include "catalog/draft.h"
+#include "catalog/drop_history.h"
 #include "catalog/manifest.h"
 #include "catalog/refusal.h"
 #include "catalog/work_budget.h"
@@ -55,6 +56,7 @@ class Planner {
     }
     if (refusal) {
       receipt_.clear_bound_names();
+      receipt_.clear_dropped_prefix_digests();
       receipt_.set_refusal(refusal->reason);
       receipt_.set_message(std::move(refusal->message));
     } else {
@@ -71,6 +73,10 @@ class Planner {
     if (changes_.empty() ||
         GetNamespaceOfShard(changes_.back().header.namespace_name()) != input_.home) {
       changes_.push_back(drafts_.at(input_.home).CreateChange(input_.time_ms));
+    }
+    if (const pb::Change& header = changes_.back().header; header.last_index() > 0) {
+      receipt_.set_last_index(header.last_index());
+      receipt_.set_shard_number(GetShardNumber(header.namespace_name()));
     }
     *changes_.back().header.mutable_receipt() = std::move(receipt_);
     for (Change& change : changes_) {
@@ -279,6 +285,9 @@ class Planner {
       return refusal;
     }
     draft.RecordDrop(mutation.source_name());
+    if (mutation.source_namespace() == input_.home) {
+      receipt_.add_dropped_prefix_digests(ComputeNameDigest(mutation.source_name()));
+    }
     if (!mutation.is_permanent() && !draft.GetParts(mutation.source_name(), 0).empty()) {
       draft.AddUndo(operation_.operation_id(), mutation.source_name());
     }

@@ -25,7 +25,7 @@ struct ImportOptions {
   RemovedPartPolicy removed_part_policy = RemovedPartPolicy::kFail;
   // The caller states that the namespace has had no import whose markers are missing.
   bool is_first_import = false;
-  // If the namespace is empty, the import first removes the markers of earlier ones.
+  // If the namespace is empty, the import first removes the markers of its source's names.
   bool restarts = false;
   PipelineOptions pipeline = {};
   // If set, it receives the error of each part that fails without ending the import.

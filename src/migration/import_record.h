@@ -1,11 +1,13 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "copy/node_client.h"
+#include "migration/source_parts.h"
 
 namespace deed {
 
@@ -25,8 +27,10 @@ class ImportRecord {
  public:
   ImportRecord(const NodeClient& node, std::string namespace_name);
 
-  // Removes all markers if the namespace has no part, as after a drop.
-  Task<Status> ClearIfNamespaceIsEmpty() const;
+  // If the namespace has no part, as after a drop, removes the markers of the parts that
+  // `visit_source` visits. The others stay, since the source may hold merged forms of their parts.
+  Task<Status> ForgetSourceIfNamespaceIsEmpty(
+      std::function<Task<Status>(PartVisitor)> visit_source) const;
 
   Task<Result<std::optional<PartInfo>>> FindFirstMarker() const;
   // It makes one try.

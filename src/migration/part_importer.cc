@@ -37,7 +37,13 @@ class DigestSink final : public FileSink {
 
 Task<Status> PartImporter::Start() {
   if (options_.restarts) {
-    DEED_CO_RETURN_IF_ERROR(co_await record_.ClearIfNamespaceIsEmpty());
+    // It covers all shares and prefixes, since their runs may find the namespace no longer empty.
+    const Selection all_names{.allows_empty = true};
+    const auto visit_source = [&](PartVisitor visit) {
+      return VisitSourceParts(node_.runtime(), source_, options_.part_depth, all_names,
+                              options_.checks_md5, std::move(visit));
+    };
+    DEED_CO_RETURN_IF_ERROR(co_await record_.ForgetSourceIfNamespaceIsEmpty(visit_source));
   }
   // The parts are listed first, so the markers include those of a share that has just started.
   DEED_CO_ASSIGN_OR_RETURN(const auto part,

@@ -61,6 +61,26 @@ Status MakeNotRetainedError(const RestoreRequest& request) {
                                   : fmt::format("at time_ms {}", request.time_ms.value_or(0)));
 }
 
+// Such a restore binds every absent name of its prefix, also the sources of later merges.
+bool IsUndoInPlace(const RestoreRequest& request) {
+  return request.before && request.keeps_existing && request.to_namespace == request.namespace_name;
+}
+
+// For a drop that has left no view, since it was permanent or has removed nothing.
+Status CheckDroppedPrefix(const RestoreRequest& request, const pb::Receipt& receipt) {
+  const auto covers_request = [&](uint64_t digest) {
+    return HasPrefixWithDigest(request.prefix, digest);
+  };
+  if (!IsUndoInPlace(request) || receipt.dropped_prefix_digests().empty() ||
+      std::ranges::any_of(receipt.dropped_prefix_digests(), covers_request)) {
+    return {};
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the operation has not dropped all names with prefix {}; undo it with the "
+                   "prefix of its drop, since other names may have been merged since",
+                   QuoteText(request.prefix));
+}
+
 }  // namespace
 
 Task<Result<RevisionFinder::History>> RevisionFinder::QueryShards(const std::string& namespace_name,
@@ -145,8 +165,7 @@ Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest requ
                               .expiry_time_ms = GetExpiryTimeMs(shard_views)};
     }
     if (const auto& prefixes = shard_views[0].drop().prefixes();
-        !prefixes.empty() && request.before && request.keeps_existing &&
-        request.to_namespace == name) {
+        !prefixes.empty() && IsUndoInPlace(request)) {
       co_return MakeError(StatusCode::kInvalidArgument,
                           "the operation has dropped only names with prefixes such as {}; undo it "
                           "with such a prefix, since other names may have been merged since",
@@ -156,6 +175,7 @@ Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest requ
   std::optional<uint64_t> time_ms = request.time_ms;
   if (request.before) {
     DEED_CO_ASSIGN_OR_RETURN(const pb::Receipt receipt, co_await FindReceipt(request, deadline));
+    DEED_CO_RETURN_IF_ERROR(CheckDroppedPrefix(request, receipt));
     if (receipt.has_prior_index()) {
       query.set_index(receipt.prior_index());
       DEED_CO_ASSIGN_OR_RETURN(history, co_await QueryShards(name, query, deadline));

@@ -49,7 +49,8 @@ Json EncodeRelease(const ViewRequest& request, bool was_open) {
 Json EncodeRestoreBody(const RestoreRequest& request) {
   Json json = {{"keep_existing", request.keeps_existing},
                {"dry_run", request.is_dry_run},
-               {"restart", request.restarts}};
+               {"restart", request.restarts},
+               {"allow_empty", request.allows_empty}};
   const std::string before = request.before ? request.before->ToString() : "";
   for (const auto& [key, value] : {std::pair("to_namespace", &request.to_namespace),
                                    {"before", &before},

@@ -52,6 +52,16 @@ Status ValidateRevision(const std::string& pool_id, const RestoreRequest& reques
   return {};
 }
 
+// The state of `request` has no part with its prefix.
+Status CheckEmptySelection(const RestoreRequest& request) {
+  if (request.prefix.empty() || request.is_dry_run || request.allows_empty) {
+    return {};
+  }
+  return MakeError(StatusCode::kNotFound,
+                   "the state has no part with prefix {}; allow_empty (--allow-empty) accepts that",
+                   QuoteText(request.prefix));
+}
+
 // The parts of one page that the drops of a target cover.
 class DroppedParts {
  public:
@@ -104,6 +114,9 @@ class Restorer {
     PartIterator source = ListSource(last_name_);
     do {
       DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await source.TakePage());
+      if (page.empty() && last_name_.empty() && !source.has_more_pages()) {
+        DEED_CO_RETURN_IF_ERROR(CheckEmptySelection(request_));
+      }
       if (request_.is_dry_run) {
         AdvanceOver(page);
         is_complete_ = !source.has_more_pages();

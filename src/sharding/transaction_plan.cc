@@ -224,6 +224,7 @@ pb::Receipt PlanShares(const pb::Operation& operation, PlannerInput input,
     share.intent.set_time_ms(input.time_ms);
   }
   pb::Receipt& receipt = *changes.back().header.mutable_receipt();
+  receipt.clear_last_index();  // S147: each shard chooses its position when it resolves its intent.
   if (receipt.refusal() == pb::Receipt::NONE) {
     AddDroppedPrefixes(operation, shares);
     CountShares(operation, shares);

@@ -157,6 +157,20 @@ def test_emptied_namespace_keeps_its_record(cluster, namespace, tmp_path, overri
     assert get_counts(run_json(cluster, *arguments, *override)) == (1, 0, 0)
 
 
+def test_restart_forgets_only_the_names_of_its_source(cluster, namespace, tmp_path):
+    original = write_directory(tmp_path / "original", {f"p{index}/f": b"1" for index in range(4)})
+    later = write_directory(tmp_path / "later", {"p0_1/f": b"11", "p2/f": b"1", "p3/f": b"1"})
+    run_json(cluster, "import", namespace, original)
+    cluster.run_deed("drop", namespace)
+    restart = ("import", namespace, later, "--restart")
+    assert get_counts(run_json(cluster, *restart, "--prefix", "p2")) == (1, 0, 0)
+    assert get_counts(run_json(cluster, *restart)) == (2, 1, 0)
+    for options in ((), ("--restart",)):
+        report = run_json(cluster, "import", namespace, original, "--if-removed", "skip", *options)
+        assert get_counts(report) == (0, 4, 0)
+    assert cluster.nodes[0].list_names(namespace) == ["p0_1", "p2", "p3"]
+
+
 def test_unreadable_object_fails_alone(cluster, namespace, source):
     source.put_objects({"a/f": b"1", "b/f": b"2", "c/f": b"3"})
     source.cluster.set_faults(read_error=1, methods=["GET"], key_prefix="source/a/f")

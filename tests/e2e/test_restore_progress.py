@@ -4,7 +4,7 @@ import os
 
 import pytest
 from client_fixtures import create_client, expect_committed
-from deedstore import Concatenate, DeedError, Drop, Remove, Source
+from deedstore import Concatenate, DeedError, Drop, NotFoundError, Remove, Source
 
 
 @pytest.mark.parametrize("sizes", [(3, 5, 1), (5 << 20, 100, 1 << 20), (4 << 20, 9 << 20, 7)])
@@ -31,6 +31,15 @@ def test_command_fails_if_its_prefix_selects_no_part(cluster, namespace):
     command += ("--to", namespace, "--prefix", "other")
     assert b"--allow-empty" in cluster.run_deed(*command, exit_code=1).stderr
     cluster.run_deed(*command, "--allow-empty")
+
+
+def test_client_fails_if_its_prefix_selects_no_part(cluster, namespace):
+    client = create_client(cluster.nodes[0].url)
+    expect_committed(client.publish(namespace, "part", {"data": b"1"}))
+    options = {"revision": client.get_revision(namespace), "prefix": "other"}
+    with pytest.raises(NotFoundError, match="allow_empty"):
+        client.restore(namespace, namespace, **options)
+    assert client.restore(namespace, namespace, **options, allow_empty=True).part_count == 0
 
 
 def test_finished_restore_binds_a_removed_name_only_with_restart(cluster, namespace):

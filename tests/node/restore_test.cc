@@ -233,6 +233,30 @@ TEST_F(RestoreTest, UndoOfTheDropOfAPrefixNeedsThatPrefix) {
   EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("merged", GetName(2)));
 }
 
+TEST_F(RestoreTest, UndoOfAPermanentDropOfAPrefixNeedsThatPrefix) {
+  RestoreRequest request = FillAndDrop(3, /*is_permanent=*/true);
+  ASSERT_TRUE(Restore(request).ok());
+  request.before = CommitMutations({Drop{"t", GetName(2), /*is_permanent=*/true}});
+  MergeFirstParts();
+  EXPECT_EQ(Restore(request).code(), StatusCode::kInvalidArgument);
+  request.prefix = GetName(2);
+  ASSERT_TRUE(Restore(request).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("merged", GetName(2)));
+}
+
+TEST_F(RestoreTest, UndoOfADropThatRemovedNothingBindsNothing) {
+  RestoreRequest request = FillAndDrop(2);
+  ASSERT_TRUE(Restore(request).ok());
+  request.before = CommitMutations({Drop{"t", "absent"}});
+  MergeFirstParts();
+  EXPECT_EQ(Restore(request).code(), StatusCode::kInvalidArgument);
+  request.prefix = "absent";
+  EXPECT_EQ(Restore(request).code(), StatusCode::kNotFound);
+  request.allows_empty = true;
+  EXPECT_TRUE(Restore(request).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("merged"));
+}
+
 TEST_F(RestoreTest, DropOfOtherNamesDoesNotEndARestore) {
   const RestoreRequest request = FillAndDrop(1500);
   ASSERT_TRUE(Restore(request, TimePoint()).ok());
