@@ -3,8 +3,9 @@
  *
  * Properties:
  *   - A load reports a loss only if there is one.
- *   - A load that reports none ends at or after each position that its node had heard at its start
- *     (S97), and after the last record of an idle log unless its empty segment is lost too (S98).
+ *   - A load that reports none ends at or after each position that its node (S97) or a server
+ *     that answers it (S134) had heard at its start, and after the last record of an idle log unless
+ *     its empty segment is lost too (S98).
  *   - The repair, which has heard nothing, finds each loss that a load has reported.
  *
  * Bounds: 3 records and the empty segment. Any of them may be lost, at any time before the load has
@@ -14,7 +15,7 @@
 #define SLOT_COUNT 4
 
 bit is_stored[SLOT_COUNT + 1];
-byte position, record_position, heard_position, head_position;
+byte position, record_position, heard_position, peer_position, head_position;
 bit is_idle, has_loss, is_walked;
 
 #define last_slot (is_stored[3] -> 3 : (is_stored[2] -> 2 : (is_stored[1] -> 1 : 0)))
@@ -34,13 +35,18 @@ active proctype run_writer_and_store() {
 #else
     :: heard_position = position
 #endif
+    :: peer_position = position
     lose(0) lose(1) lose(2) lose(3)
     od
 }
 
 active proctype load_and_repair() {
-    byte end_position, witnessed_position, stated_position, min_position;
+    byte end_position, witnessed_position, stated_position, min_position, known_position;
     bit is_corrupt;
+    known_position = peer_position;
+#ifndef MUTANT_WITNESSES_NOT_ASKED
+    heard_position = (peer_position > heard_position -> peer_position : heard_position);
+#endif
     d_step {
         witnessed_position = heard_position;
         min_position = (is_idle -> record_position : 0)
@@ -65,6 +71,7 @@ active proctype load_and_repair() {
 #endif
     assert(!is_corrupt || has_loss);
     assert(is_corrupt || end_position >= witnessed_position);
+    assert(is_corrupt || end_position >= known_position);
     assert(is_corrupt || end_position >= min_position ||
            (position > record_position && !is_stored[record_position]));
 #ifndef MUTANT_WITNESSED_POSITION_NOT_STORED

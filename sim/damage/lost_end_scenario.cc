@@ -123,16 +123,28 @@ class LostEndScenario {
     }
   }
 
+  // Returns a command, or the restarted leader.
+  SimNode& StartNodeWithoutEvidence() {
+    return random_.DrawBool(0.5) ? cluster_.StartNode("command", NodeMode::kTransient)
+                                 : cluster_.StartNode("leader");
+  }
+
   void CheckLossIsReported() {
-    SimNode& server = *servers_.front();
+    const bool is_new_node = random_.DrawBool(0.5);
+    SimNode& server = is_new_node ? StartNodeWithoutEvidence() : *servers_.front();
+    const std::string_view rule =
+        is_new_node && evidence_ != Evidence::kEmptySegment ? "S134" : GetRule();
     const uint64_t number = part_count_ - 1;
     if (random_.DrawBool(0.5)) {
       const StatusCode code = FetchPart(server, number);
-      reporter_.Check(code == StatusCode::kCorrupt, "{}: a read of the lost part {} got {}",
-                      GetRule(), number, GetCodeName(code));
+      reporter_.Check(code == StatusCode::kCorrupt, "{}: a read of the lost part {} got {}", rule,
+                      number, GetCodeName(code));
     } else {
-      reporter_.Check(!PublishPart(server, number), "{}: the lost part {} got a second owner",
-                      GetRule(), number);
+      reporter_.Check(!PublishPart(server, number), "{}: the lost part {} got a second owner", rule,
+                      number);
+    }
+    if (is_new_node) {
+      cluster_.CrashNode(server);
     }
   }
 

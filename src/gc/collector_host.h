@@ -3,6 +3,7 @@
 #include <string>
 
 #include "deed/status.h"
+#include "format/ids.h"
 #include "runtime/task.h"
 
 namespace deed {
@@ -22,6 +23,11 @@ class CollectorHost {
   virtual Task<Status> VerifyConditions(TimePoint deadline) = 0;
   // Starts to delete the object that consecutive calls of VerifyConditions share.
   virtual void DiscardProbeKey() {}
+
+  // Asks the servers how far `log` is in effect, so that its seal hides no lost segments (S134).
+  virtual Task<Status> CollectWitnessedPositions(LogId /*log*/, TimePoint /*deadline*/) {
+    co_return Status();
+  }
 
   // Gives the namespace a leader with an open log, unless it has one. That leader later drops the
   // earlier terms from the binding (S11).

@@ -168,7 +168,9 @@ class CutWaiter {
     DEED_CO_ASSIGN_OR_RETURN(
         const auto view,
         co_await log.tail->Seal(deadline_,
-                                std::bind_front(&CollectorHost::VerifyConditions, &actor_.host)));
+                                std::bind_front(&CollectorHost::VerifyConditions, &actor_.host),
+                                std::bind_front(&CollectorHost::CollectWitnessedPositions,
+                                                &actor_.host, log.status->log())));
     log.status->head = view->head;
     log.is_cut = true;
     co_return Status();

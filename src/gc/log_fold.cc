@@ -198,8 +198,11 @@ class LogFold {
   Task<Status> FoldWithTail(const LogStatus& log) {
     LogTail tail(actor_.pool, log.log());
     const auto check = std::bind_front(&CollectorHost::VerifyConditions, &actor_.host);
-    DEED_CO_ASSIGN_OR_RETURN(const auto view, co_await (is_preview_ ? tail.Refresh(deadline_)
-                                                                    : tail.Seal(deadline_, check)));
+    const auto query =
+        std::bind_front(&CollectorHost::CollectWitnessedPositions, &actor_.host, log.log());
+    DEED_CO_ASSIGN_OR_RETURN(
+        const auto view,
+        co_await (is_preview_ ? tail.Refresh(deadline_) : tail.Seal(deadline_, check, query)));
     if (view->head.state() == pb::Head::RETIRED) {
       co_return co_await UnregisterRetired(log);
     }

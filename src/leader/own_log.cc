@@ -1,6 +1,7 @@
 #include "leader/own_log.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 #include <utility>
 
@@ -13,6 +14,7 @@
 #include "log/fork_resolution.h"
 #include "log/log_evidence.h"
 #include "log/members.h"
+#include "peer/witness_query.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -38,7 +40,7 @@ void WarnAboutDuplicateServerId(const NodeIdentity& identity, const std::vector<
 
 OwnLog::OwnLog(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
                const LeaderTuning& tuning, RetentionClock& retention, EpochTracker& epochs,
-               HoldTable& holds, LogTailCache& tails)
+               HoldTable& holds, LogTailCache& tails, WitnessQuery& witnesses)
     : pool_(pool),
       settings_(settings),
       identity_(identity),
@@ -47,6 +49,7 @@ OwnLog::OwnLog(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& i
       epochs_(epochs),
       holds_(holds),
       tails_(tails),
+      witnesses_(witnesses),
       tasks_(runtime_) {}
 
 SessionPointer OwnLog::GetSession() const {
@@ -219,7 +222,9 @@ Task<Status> OwnLog::OpenLog() {
 Task<> OwnLog::SealEarlierLog(LogId log) {
   // After a failure, a takeover or the collector seals it.
   const std::shared_ptr<LogTail> tail = tails_.Get(log);
-  std::ignore = co_await tail->Seal(kNoDeadline);
+  std::ignore =
+      co_await tail->Seal(kNoDeadline, /*check=*/nullptr,
+                          std::bind_front(&WitnessQuery::CollectPositions, &witnesses_, log));
 }
 
 Task<> OwnLog::Maintain() {

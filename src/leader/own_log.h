@@ -10,12 +10,14 @@
 
 namespace deed {
 
+class WitnessQuery;
+
 // The life cycle of this node's log: opens it, maintains it, and opens another after a seal (S9).
 class OwnLog {
  public:
   OwnLog(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
          const LeaderTuning& tuning, RetentionClock& retention, EpochTracker& epochs,
-         HoldTable& holds, LogTailCache& tails);
+         HoldTable& holds, LogTailCache& tails, WitnessQuery& witnesses);
 
   // Returns the session of the open log, or null.
   SessionPointer GetSession() const;
@@ -55,6 +57,7 @@ class OwnLog {
   EpochTracker& epochs_;
   HoldTable& holds_;
   LogTailCache& tails_;
+  WitnessQuery& witnesses_;
   LogSelector selector_{pool_, identity_, tuning_};
   SessionPointer session_;
   std::shared_ptr<Checkpointer> checkpointer_;

@@ -102,8 +102,11 @@ Task<Result<std::shared_ptr<const pb::Checkpoint>>> LogTail::GetCheckpoint(TimeP
   co_return checkpoint_;
 }
 
-Task<Result<std::shared_ptr<const LogView>>> LogTail::Seal(TimePoint deadline,
-                                                           ConditionCheck check) {
+Task<Result<std::shared_ptr<const LogView>>> LogTail::Seal(TimePoint deadline, SealCheck check,
+                                                           SealCheck witness_query) {
+  if (witness_query != nullptr) {
+    witness_query_ = std::move(witness_query);
+  }
   if (check != nullptr) {
     condition_check_ = std::move(check);
   }
@@ -135,6 +138,12 @@ Task<Status> LogTail::CreateSeal() {
     DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(kNoDeadline));
   }
   start_check();
+  if (witness_query_ && !view_->is_sealed) {
+    DEED_CO_RETURN_IF_ERROR(co_await witness_query_(pool_.runtime.GetTime() + kStallTimeout));
+  }
+  if (view_->end_position < pool_.guard->GetAcknowledgedPosition(log_)) {
+    DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(kNoDeadline));  // It reports a loss (S97).
+  }
   if (check) {
     DEED_CO_RETURN_IF_ERROR(co_await check->Take());
   }

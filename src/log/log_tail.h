@@ -43,8 +43,8 @@ class LogTail {
   // Returns the entry of the log in the collector's committed cut, or the default value.
   using CutReader = std::function<Task<Result<pb::LogCut>>(PoolAccess&, LogId, TimePoint)>;
 
-  // Fails unless the store enforces conditions.
-  using ConditionCheck = std::function<Task<Status>(TimePoint)>;
+  // A step that must succeed before a seal is created.
+  using SealCheck = std::function<Task<Status>(TimePoint)>;
 
   // With `read_cut`, the first refresh checks the head and the end of the log against it (S30).
   LogTail(PoolAccess& pool, LogId log, CutReader read_cut = nullptr);
@@ -63,9 +63,10 @@ class LogTail {
 
   // Fences the head, creates the seal unless one exists, and returns the final view. An ignored
   // condition would let the seal replace a segment, so `check` precedes it (S99). A caller may omit
-  // that only for its own log, or if it has just checked the store.
-  Task<Result<std::shared_ptr<const LogView>>> Seal(TimePoint deadline,
-                                                    ConditionCheck check = nullptr);
+  // that only for its own log, or if it has just checked the store. `witness_query` runs beside
+  // `check`, and may raise the acknowledged position, below which no seal is created (S134).
+  Task<Result<std::shared_ptr<const LogView>>> Seal(TimePoint deadline, SealCheck check = nullptr,
+                                                    SealCheck witness_query = nullptr);
 
   // Returns true if `view` is sealed, and no position that this node has heard contradicts it.
   bool HasFinalView() const;
@@ -109,7 +110,8 @@ class LogTail {
   PoolAccess& pool_;
   const LogId log_;
   const CutReader read_cut_;
-  ConditionCheck condition_check_;
+  SealCheck condition_check_;
+  SealCheck witness_query_;
   pb::Head head_;
   std::shared_ptr<const pb::Checkpoint> checkpoint_ = std::make_shared<pb::Checkpoint>();
   std::vector<SegmentPointer> segments_;

@@ -12,12 +12,14 @@ namespace deed {
 class NodeCollectorHost final : public CollectorHost {
  public:
   NodeCollectorHost(const NodeIdentity& identity, const PlacementPolicy& placement,
-                    PeerClient& peers, LeaderDirectory& directory, ConditionVerifier& conditions)
+                    PeerClient& peers, LeaderDirectory& directory, ConditionVerifier& conditions,
+                    WitnessQuery& witnesses)
       : identity_(identity),
         placement_(placement),
         peers_(peers),
         directory_(directory),
-        conditions_(conditions) {}
+        conditions_(conditions),
+        witnesses_(witnesses) {}
 
   bool IsDegraded() const override { return !placement_.degradation().empty(); }
   Task<bool> IsReachable(std::string peer_address) override;
@@ -25,6 +27,9 @@ class NodeCollectorHost final : public CollectorHost {
     return conditions_.VerifyConditions(deadline);
   }
   void DiscardProbeKey() override { conditions_.DiscardKey(); }
+  Task<Status> CollectWitnessedPositions(LogId log, TimePoint deadline) override {
+    return witnesses_.CollectPositions(log, deadline);
+  }
   Task<Status> AdoptNamespace(std::string namespace_name, TimePoint deadline) override;
 
  private:
@@ -33,6 +38,7 @@ class NodeCollectorHost final : public CollectorHost {
   PeerClient& peers_;
   LeaderDirectory& directory_;
   ConditionVerifier& conditions_;
+  WitnessQuery& witnesses_;
 };
 
 }  // namespace deed

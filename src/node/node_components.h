@@ -52,6 +52,7 @@ struct NodeComponents {
   LogTailCache tails{pool};
   PeerVerifier verifier{pool, identity, settings.member_shard_count()};
   PeerClient peers{pool, identity, tuning.peer, verifier, transport};
+  WitnessQuery witnesses{pool, identity, settings.member_shard_count(), peers};
   ShardMapCache shard_maps = {};
   AdmissionController admission{pool, tuning.admission, options.buffer_limit_bytes,
                                 std::bind_front(&ShardMapCache::HasSeveralShards, &shard_maps)};
@@ -59,15 +60,19 @@ struct NodeComponents {
   RetentionClock retention{runtime, pool.clocks, options.mode, options.collector};
   EpochTracker epochs{pool, options.mode, options.collector.interval, retention};
   HoldTable holds{runtime};
-  OwnLog own_log{pool, settings, identity, tuning.leader, retention, epochs, holds, tails};
+  OwnLog own_log{pool,   settings, identity, tuning.leader, retention,
+                 epochs, holds,    tails,    witnesses};
   LogReferences references{pool, own_log, epochs, holds};
   ReceiptReader receipts{pool, tuning.leader.receipts.cache_bytes};
   ReceiptMaintainer receipt_maintainer{pool,    settings,   tuning.leader,
                                        own_log, references, receipts};
 
   PlacementPolicy placement{tuning.placement, identity.process_id};
-  PlacementService placement_service{
-      pool, settings.member_shard_count(), identity, placement, own_log, peers, tails, conditions};
+  PlacementService placement_service{pool,     settings.member_shard_count(),
+                                     identity, placement,
+                                     own_log,  peers,
+                                     tails,    conditions,
+                                     witnesses};
   LeaderDirectory& directory = placement_service.directory;
   Fleet fleet{pool, settings, identity, peers};
 
@@ -121,7 +126,7 @@ struct NodeComponents {
   BatchResolver resolver{
       {runtime, tuning.routing, shard_maps, reader, sharded_reader, part_decoder, followers}};
 
-  NodeCollectorHost collector_host{identity, placement, peers, directory, conditions};
+  NodeCollectorHost collector_host{identity, placement, peers, directory, conditions, witnesses};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.
   TaskScope repacker{runtime};
   TaskScope unloader{runtime};    // Also runs the waker.

@@ -17,8 +17,9 @@ constexpr int kMaxReclaimDelayFactor = 16;
 
 }  // namespace
 
-LeaderDirectory::LeaderDirectory(const Takeover::Dependencies& dependencies, RouteTable& routes)
-    : dependencies_(dependencies), routes_(routes) {}
+LeaderDirectory::LeaderDirectory(const Takeover::Dependencies& dependencies, RouteTable& routes,
+                                 WitnessQuery& witnesses)
+    : dependencies_(dependencies), routes_(routes), witnesses_(witnesses) {}
 
 const RouteTable::Entry* LeaderDirectory::FindEntry(const ShardId& shard) {
   if (const SessionPointer session = dependencies_.own_log.GetSession()) {

@@ -16,7 +16,8 @@ class LeaderDirectory {
  public:
   using Goal = Takeover::Goal;
 
-  LeaderDirectory(const Takeover::Dependencies& dependencies, RouteTable& routes);
+  LeaderDirectory(const Takeover::Dependencies& dependencies, RouteTable& routes,
+                  WitnessQuery& witnesses);
 
   // Returns the route to a remote leader, unless it has failed. Requires that this node does not
   // lead the shard.
@@ -28,6 +29,7 @@ class LeaderDirectory {
   // For a route along which a call has just succeeded.
   void SetRoute(const ShardId& shard, Route route) { routes_.Set(shard, std::move(route)); }
   BindingCache& bindings() { return dependencies_.bindings; }
+  WitnessQuery& witnesses() { return witnesses_; }
 
   // Updates the route from the result of a call along it. Overload leaves it unchanged.
   void RecordResult(const ShardId& shard, const Route& route, const Result<pb::Reply>& reply);
@@ -74,6 +76,7 @@ class LeaderDirectory {
   Runtime& runtime_ = dependencies_.pool.runtime;
   const std::string& own_address_ = dependencies_.identity.peer_address;
   RouteTable& routes_;
+  WitnessQuery& witnesses_;
   std::map<ShardId, std::shared_ptr<Takeover>> takeovers_;
   SingleFlight<ShardId> searches_{runtime_};
   SingleFlight<ShardId> successor_waits_{runtime_};

@@ -1,6 +1,7 @@
 #include "placement/log_recovery.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 #include <utility>
 
@@ -75,8 +76,21 @@ Task<Status> LogRecovery::WaitForServingWriter() {
   }
 }
 
+// The last reply of the writer may be newer than the gossip. The seal does not wait for these
+// answers, so that a slow peer delays no failover.
+Task<> LogRecovery::AskLivePeers() {
+  std::vector<std::string> addresses;
+  for (const pb::MemberRecord* peer : dependencies_.members.ListLivePeers()) {
+    addresses.push_back(peer->address());
+  }
+  std::erase(addresses, writer_address_);
+  return dependencies_.witnesses.AskServers(log_, std::move(addresses));
+}
+
 Task<Status> LogRecovery::DetectAndSeal() {
-  const LogTail::ConditionCheck check = dependencies_.conditions.StartSealCheck();
+  TaskScope scope(runtime_);
+  scope.Spawn(AskLivePeers());
+  const LogTail::SealCheck check = dependencies_.conditions.StartSealCheck();
   for (bool is_due = false; !is_due && !is_abandoned_;) {
     if (terms_.empty()) {
       co_return Status();
@@ -95,7 +109,9 @@ Task<Status> LogRecovery::DetectAndSeal() {
   }
   // A late answer of the writer must not interrupt the takeovers from a fenced log.
   is_abandoned_ = true;
-  co_return (co_await tail_->Seal(runtime_.GetTime() + kStepTimeout, check)).status();
+  const auto query =
+      std::bind_front(&WitnessQuery::CollectPositions, &dependencies_.witnesses, log_);
+  co_return (co_await tail_->Seal(runtime_.GetTime() + kStepTimeout, check, query)).status();
 }
 
 // The write shows that the writer could have reached the store.

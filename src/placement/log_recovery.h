@@ -10,6 +10,8 @@
 #include "log/checkpoint.h"
 #include "log/failure_detector.h"
 #include "peer/peer_client.h"
+#include "peer/witness_query.h"
+#include "placement/member_table.h"
 #include "placement/placement_tuning.h"
 #include "placement/store_check.h"
 #include "pool/condition_verifier.h"
@@ -30,6 +32,8 @@ class LogRecovery {
     LogTailCache& tails;
     StoreCheck& store_check;
     ConditionVerifier& conditions;
+    const MemberTable& members;
+    WitnessQuery& witnesses;
   };
 
   LogRecovery(const Dependencies& dependencies, LogId log, std::string writer_address);
@@ -57,6 +61,7 @@ class LogRecovery {
  private:
   bool IsWriterStalled() const { return dependencies_.peers.IsStalled(writer_address_); }
   Task<Status> WaitForServingWriter();
+  Task<> AskLivePeers();
   Task<Status> DetectAndSeal();
   Task<Result<bool>> ObserveStalledWriter(TimePoint deadline);
   Task<Result<bool>> ObserveSilentWriter(TimePoint deadline);

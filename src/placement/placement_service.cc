@@ -15,7 +15,9 @@ Task<std::optional<pb::Reply>> PlacementService::Serve(const pb::Request& reques
   if (request.has_probe_log_id()) {
     const SessionPointer session = own_log.GetSession();
     const bool is_writer = session != nullptr && session->log().value == request.probe_log_id();
-    co_return MakeReply(is_writer ? pb::Reply::OK : pb::Reply::NOT_LEADER);
+    pb::Reply reply = MakeReply(is_writer ? pb::Reply::OK : pb::Reply::NOT_LEADER);
+    reply.set_witnessed_position(pool.guard->GetAcknowledgedPosition({request.probe_log_id()}));
+    co_return reply;
   }
   if (identity.mode != NodeMode::kServer &&
       (request.has_gossip() || request.has_move() || request.has_replace_leader())) {

@@ -24,6 +24,7 @@ struct PlacementService {
   PeerClient& peers;
   LogTailCache& tails;
   ConditionVerifier& conditions;
+  WitnessQuery& witnesses;
 
   MemberTable members{identity};
   RouteTable routes = {};
@@ -32,10 +33,11 @@ struct PlacementService {
   Coalescer witness_check{pool.runtime,
                           [this] { return store_check.Write(pool.runtime.GetTime() + 3s); }};
   LogRecoveries recoveries{
-      {pool, identity, policy.tuning(), peers, tails, store_check, conditions}};
+      {pool, identity, policy.tuning(), peers, tails, store_check, conditions, members, witnesses}};
   LeaderDirectory directory{
       {pool, identity, policy, members, own_log, peers, tails, bindings, recoveries, conditions},
-      routes};
+      routes,
+      witnesses};
   Gossip gossip{pool, member_shard_count, policy.tuning(), peers, members, routes};
   HealthMonitor health{
       {pool, policy, members, policy.traffic(), gossip, own_log, peers, store_check}};

@@ -221,6 +221,15 @@ Task<Result<pb::Reply>> NamespaceReader::QueryWithoutRoute(PeerRequest& request,
     co_return MakeError(StatusCode::kUnavailable, "the leader at {} does not answer",
                         route.address);
   }
+  const std::shared_ptr<ReplicaLoader> loader = GetLoader(id);
+  const bool is_first_read = GetCurrentTerm(loader->binding().value).term() != route.term;
+  const LogId log{GetCurrentTerm(binding.value).log_id()};
+  const std::shared_ptr<LogTail> tail = tails_.Get(log);
+  // S134: only a sealed log has had a sealer that asked the witnesses. The load reports any error.
+  if (is_first_read && !directory_.witnesses().IsWitness(log) &&
+      (co_await tail->PollView(deadline)).ok() && !tail->view()->is_sealed) {
+    DEED_CO_RETURN_IF_ERROR(co_await directory_.witnesses().CollectPositions(log, deadline));
+  }
   co_return co_await QueryStore(request.message, deadline);
 }
 

@@ -23,6 +23,11 @@ class LostEndTest : public ::testing::Test, public RepairCluster {
     DeleteObjects({keys.begin() + 1, keys.end()});
   }
 
+  void PublishThroughWitnessAndLoseIt() {
+    EXPECT_THAT(Publish(cluster.StartNode("witness"), "table", "lost"), IsCommitted());
+    CrashAndLoseAllButTheFirstSegment();
+  }
+
   static StatusCode ResolveLostPart(sim::SimNode& node) {
     return node.Run(node.core().Resolve({"table", "lost"})).code();
   }
@@ -48,6 +53,34 @@ TEST_F(LostEndTest, CallerReportsTheLossUntilADiscard) {
   ExpectRepairListsTheLoss();
   EXPECT_THAT(Publish(caller, "table", "later"), IsCommitted());
   EXPECT_THAT(ListNames(caller, "table"), testing::IsSupersetOf({"intact", "later"}));
+}
+
+TEST_F(LostEndTest, CommandAsksTheWitnessesBeforeItSeals) {
+  PublishThroughWitnessAndLoseIt();
+  sim::SimNode& command = cluster.StartNode("command", NodeMode::kTransient);
+  EXPECT_EQ(Publish(command, "table", "lost", "second owner").kind, OutcomeKind::kUnresolved);
+  ExpectRepairListsTheLoss();
+}
+
+TEST_F(LostEndTest, CommandAsksTheWitnessesBeforeItReadsTheStore) {
+  PublishThroughWitnessAndLoseIt();
+  EXPECT_EQ(ResolveLostPart(cluster.StartNode("command", NodeMode::kTransient)),
+            StatusCode::kCorrupt);
+}
+
+TEST_F(LostEndTest, RestartedWriterAsksTheWitnessesBeforeItSeals) {
+  PublishThroughWitnessAndLoseIt();
+  sim::SimNode& writer = cluster.StartNode("writer");
+  RunFor(5s);
+  EXPECT_EQ(Publish(writer, "table", "lost", "second owner").kind, OutcomeKind::kUnresolved);
+  ExpectRepairListsTheLoss();
+}
+
+TEST_F(LostEndTest, CollectorOfACommandAsksTheWitnessesBeforeItSeals) {
+  PublishThroughWitnessAndLoseIt();
+  sim::SimNode& command = cluster.StartNode("command", NodeMode::kTransient);
+  std::ignore = command.Run(command.core().RunCollector({}, command.runtime().GetTime() + 5min));
+  EXPECT_THAT(FindProblems(), testing::Contains(testing::HasSubstr("segment is missing")));
 }
 
 TEST_F(LostEndTest, EveryServerLearnsThePositionByGossip) {

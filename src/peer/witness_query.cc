@@ -1,0 +1,78 @@
+#include "peer/witness_query.h"
+
+#include <set>
+#include <utility>
+
+#include "base/errors.h"
+#include "log/members.h"
+
+namespace deed {
+namespace {
+
+constexpr Duration kMemberReadTimeout = 30s;
+// Bounds the wait for a witness that answers pings but not the query. The others fail sooner.
+constexpr Duration kWitnessReplyTimeout = 3s;
+// Keeps the calls after a restart of all servers linear in their number. Gossip has had the time of
+// that restart to spread the position.
+constexpr size_t kMaxWitnessSampleSize = 16;
+
+}  // namespace
+
+bool WitnessQuery::IsWitness(LogId log) const {
+  return identity_.mode == NodeMode::kServer && pool_.guard->GetAcknowledgedPosition(log) > 0;
+}
+
+Task<Status> WitnessQuery::CollectPositions(LogId log, TimePoint deadline) {
+  if (IsWitness(log)) {
+    co_return Status();
+  }
+  const Future<Status> result = queries_.Join(log, [&] { return AskRegisteredServers(log); });
+  if (!co_await result.Wait(deadline)) {
+    co_return MakeError(StatusCode::kUnavailable, "timeout while asking the witnesses of log {}",
+                        log.ToString());
+  }
+  co_return result.Get();
+}
+
+Task<Status> WitnessQuery::AskRegisteredServers(LogId log) {
+  runtime_.Count<"peer.witness_queries">();
+  const Result<std::vector<pb::Member>> members =
+      co_await ReadMembers(pool_, member_shard_count_, runtime_.GetTime() + kMemberReadTimeout);
+  if (!members.ok()) {  // A damaged member shard must not block the takeovers of intact logs.
+    co_return IsTransient(members.code()) ? members.status() : Status();
+  }
+  std::set<std::string> addresses;
+  for (const pb::Member& member : *members) {
+    if (member.has_retention_ms() && member.log_id() != log.value) {
+      addresses.insert(member.peer_address());
+    }
+  }
+  addresses.erase(identity_.peer_address);
+  co_await AskServers(log, {addresses.begin(), addresses.end()});
+  co_return Status();
+}
+
+Task<> WitnessQuery::AskServers(LogId log, std::vector<std::string> addresses) {
+  while (identity_.mode == NodeMode::kServer && addresses.size() > kMaxWitnessSampleSize) {
+    std::swap(addresses[runtime_.GenerateBelow(addresses.size())], addresses.back());
+    addresses.pop_back();
+  }
+  TaskScope calls(runtime_);
+  for (std::string& address : addresses) {
+    calls.Spawn(AskServer(log, std::move(address)));
+  }
+  co_await calls.Join();
+}
+
+// A reply has the position only if its sender has found this process in its own pool (S25).
+Task<> WitnessQuery::AskServer(LogId log, std::string address) {
+  PeerRequest request;
+  request.message.set_probe_log_id(log.value);
+  const Result<pb::Reply> reply =
+      co_await peers_.Call(std::move(address), request, runtime_.GetTime() + kWitnessReplyTimeout);
+  if (reply.ok()) {
+    pool_.guard->RecordAcknowledgedPosition(log, reply->witnessed_position());
+  }
+}
+
+}  // namespace deed

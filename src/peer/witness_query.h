@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "peer/peer_client.h"
+
+namespace deed {
+
+// Asks the servers for the position up to which they have heard that a log is in effect (S134). A
+// command, or a server that has just started, has not followed the log, and would take the loss of
+// its last segments for its end.
+class WitnessQuery {
+ public:
+  WitnessQuery(PoolAccess& pool, const NodeIdentity& identity, uint32_t member_shard_count,
+               PeerClient& peers)
+      : pool_(pool), identity_(identity), member_shard_count_(member_shard_count), peers_(peers) {}
+
+  // Returns true for a server that has heard of `log`. Gossip then keeps its position current.
+  bool IsWitness(LogId log) const;
+
+  // Unless IsWitness, waits until the PoolGuard has the positions of the servers that answer.
+  Task<Status> CollectPositions(LogId log, TimePoint deadline);
+
+  // Asks the nodes at `addresses`. A server asks only a random sample of them.
+  Task<> AskServers(LogId log, std::vector<std::string> addresses);
+
+ private:
+  Task<Status> AskRegisteredServers(LogId log);
+  Task<> AskServer(LogId log, std::string address);
+
+  PoolAccess& pool_;
+  Runtime& runtime_ = pool_.runtime;
+  const NodeIdentity& identity_;
+  const uint32_t member_shard_count_;
+  PeerClient& peers_;
+  SingleFlight<LogId> queries_{runtime_};
+};
+
+}  // namespace deed
