@@ -207,16 +207,17 @@ Task<Result<pb::Reply>> NamespaceReader::QueryWithoutRoute(PeerRequest& request,
                                                       : AnswerQuery({}, request.message, 0);
   }
   const Route route{binding.value.peer_address(), GetCurrentTerm(binding.value).term()};
-  if (IsUnloaded(binding.value) || route.address == identity_.peer_address) {
+  if (IsUnloaded(binding.value)) {
     co_return co_await QueryStore(request.message, deadline);
   }
-  if (route != failed_route) {
+  const bool is_remote = route.address != identity_.peer_address;
+  if (is_remote && route != failed_route) {
     directory_.SetRoute(id, route);
     if (std::optional<pb::Reply> reply = co_await AskLeader(route, request, deadline)) {
       co_return std::move(*reply);
     }
   }
-  if (identity_.mode == NodeMode::kServer && !IsStoreReadDue(id, route.term)) {
+  if (is_remote && identity_.mode == NodeMode::kServer && !IsStoreReadDue(id, route.term)) {
     runtime_.Count<"node.reads_delayed">();
     co_return MakeError(StatusCode::kUnavailable, "the leader at {} does not answer",
                         route.address);
