@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: build_packages.sh BUILD_DIRECTORY OUTPUT_DIRECTORY
-# Writes the Debian package of a finished build, and the wheel of the Python client.
+# Writes the Debian package and the tarball of a finished build, and the wheel of the Python client.
 set -euo pipefail
 umask 022
 build_directory=$1 output_directory=$2
@@ -16,3 +16,4 @@ cp -r "$(dirname "${BASH_SOURCE[0]}")/../clients/python" "$work_directory/python
 
 mkdir -p "$output_directory"
 mv "$work_directory"/*.deb "$work_directory"/*.whl "$output_directory"
+"$(dirname "${BASH_SOURCE[0]}")/build_tarball.sh" "$build_directory" "$output_directory"

@@ -11,10 +11,10 @@ readonly BUILD_PACKAGES=(
   libgmock-dev libgtest-dev libisal-dev libmimalloc-dev libprotobuf-dev libpugixml-dev
   libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
 )
-readonly PACKAGING_PACKAGES=(dpkg-dev file python3-pip python3-setuptools python3-wheel)
+readonly PACKAGING_PACKAGES=(dpkg-dev file patchelf python3-pip python3-setuptools python3-wheel)
 readonly TEST_PACKAGES=(
   awscli curl g++ gcc iproute2 jq nftables openssl python3-pytest python3-pytest-xdist
-  procps spin
+  procps python3-yaml spin
   "${PACKAGING_PACKAGES[@]}" git python3-venv systemd
 )
 readonly CEPH_PACKAGES=(ceph-mon ceph-osd radosgw)

@@ -9,7 +9,7 @@
 #include "base/errors.h"
 #include "library/blocking_part_writer.h"
 #include "library/option_checks.h"
-#include "net/local_address.h"
+#include "library/peer_addresses.h"
 #include "net/tls_peer_transport.h"
 #include "pool/pool_setup.h"
 #include "store/s3_store.h"
@@ -33,21 +33,6 @@ std::optional<Duration> GetThreadCpuTime() {
 // threads of a leaked one run. Only the first call of OpenSSL in the process can prevent that.
 [[gnu::constructor(101)]] void DisableOpenSslCleanup() {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-}
-
-// Machines that share a store usually share the network that leads to it. Peers authenticate with
-// the pool's secret, but a port is still not opened to the Internet unless the user asks for that.
-Result<std::string> GetPeerListenAddress(const NodeOptions& options) {
-  if (!options.peer_listen.empty()) {
-    return options.peer_listen;
-  }
-  if (const Result<HostPort> advertised = ParseHostPort(options.peer_advertise, 0);
-      advertised.ok() && IsLoopbackHost(advertised->host)) {
-    return FormatHostPort({.host = advertised->host, .port = 0});
-  }
-  DEED_ASSIGN_OR_RETURN(const StoreConfig config, ResolveStoreConfig(options.store));
-  DEED_ASSIGN_OR_RETURN(const OriginUrl store_url, ParseOriginUrl(config.GetBaseUrl()));
-  return FormatHostPort({.host = FindPrivateSourceAddress(store_url.address), .port = 0});
 }
 
 // A short retention period asks for prompt erasure, so it also shortens the life of cached blocks.
@@ -109,9 +94,9 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadlin
   LibraryComponents& node = *components_;
   DEED_CO_ASSIGN_OR_RETURN(OpenedPool opened, co_await OpenPool(node.pool, options, deadline));
   if (options.mode != NodeMode::kReadOnly) {
-    DEED_CO_ASSIGN_OR_RETURN(options.peer_listen, GetPeerListenAddress(options));
-    const TlsPeerOptions peer_options{.listen_address = options.peer_listen,
-                                      .advertise_address = options.peer_advertise,
+    DEED_CO_ASSIGN_OR_RETURN(const PeerAddresses addresses, SelectPeerAddresses(options));
+    const TlsPeerOptions peer_options{.listen_address = addresses.listen,
+                                      .advertise_address = addresses.advertise,
                                       .secret = std::move(opened.peer_secret),
                                       .read_secret = [&node] { return ReadOwnSecret(node.pool); }};
     DEED_CO_ASSIGN_OR_RETURN(node.transport, CreateTlsPeerTransport(*loop_, peer_options));

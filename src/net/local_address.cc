@@ -6,7 +6,8 @@
 #include <boost/asio/ip/udp.hpp>
 #include <tuple>
 
-#include "net/listener.h"
+#include "base/errors.h"
+#include "net/socket.h"
 
 namespace deed {
 namespace {
@@ -33,9 +34,9 @@ bool IsPrivateAddress(const std::string& ip_address) {
   });
 }
 
-std::string FindPrivateSourceAddress(const HostPort& destination) {
-  const Result<std::vector<Endpoint>> resolved = ResolveListenAddress(destination);
-  std::vector<Endpoint> endpoints = resolved.ok() ? *resolved : std::vector<Endpoint>();
+Result<std::vector<std::string>> FindSourceAddresses(const HostPort& destination) {
+  DEED_ASSIGN_OR_RETURN(std::vector<Endpoint> endpoints, ResolveAddress(destination));
+  std::vector<std::string> sources;
   std::ranges::sort(endpoints);  // IPv4 sorts first.
   boost::asio::io_context io_context;
   for (const Endpoint& endpoint : endpoints) {
@@ -44,11 +45,14 @@ std::string FindPrivateSourceAddress(const HostPort& destination) {
     error_code error;
     std::ignore = socket.connect({endpoint.address(), endpoint.port()}, error);
     const std::string source = error ? "" : socket.local_endpoint(error).address().to_string();
-    if (IsPrivateAddress(source)) {
-      return source;
+    if (!error) {
+      sources.push_back(source);
     }
   }
-  return "127.0.0.1";
+  if (sources.empty()) {
+    return MakeError(StatusCode::kUnavailable, "no route leads to {}", FormatHostPort(destination));
+  }
+  return sources;
 }
 
 }  // namespace deed

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "net/url.h"
 
@@ -10,8 +11,8 @@ namespace deed {
 // Returns true for an address of RFC 1918, RFC 6598 or RFC 4193, which the Internet does not route.
 bool IsPrivateAddress(const std::string& ip_address);
 
-// Returns the source address of this machine's route to `destination` if that address is private,
-// and otherwise 127.0.0.1. Sends nothing to `destination`, but blocks while it resolves its name.
-std::string FindPrivateSourceAddress(const HostPort& destination);
+// Returns the source addresses of this machine's routes to `destination`, with IPv4 first, or an
+// error if there is none. Sends nothing to `destination`, but blocks while it resolves its name.
+Result<std::vector<std::string>> FindSourceAddresses(const HostPort& destination);
 
 }  // namespace deed

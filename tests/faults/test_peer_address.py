@@ -43,3 +43,4 @@ def test_nodes_with_public_addresses_listen_on_loopback_and_log_the_unreachable_
     assert first["peer_address"].startswith("127.0.0.1:")
     assert second["led_namespaces"] == ["table"]
     assert first["peer_address"] in first_log + second_log
+    assert "the address 192.0.2.1 that reaches the store is not private" in first_log

@@ -19,8 +19,8 @@ TEST(LocalAddressTest, PrivateNetworksEndAtTheirBounds) {
 }
 
 TEST(LocalAddressTest, LoopbackDestinationSelectsLoopback) {
-  EXPECT_EQ(FindPrivateSourceAddress({"127.0.0.1", 9000}), "127.0.0.1");
-  EXPECT_EQ(FindPrivateSourceAddress({"localhost", 9000}), "127.0.0.1");
+  EXPECT_EQ(FindSourceAddresses({"127.0.0.1", 9000})->front(), "127.0.0.1");
+  EXPECT_EQ(FindSourceAddresses({"localhost", 9000})->front(), "127.0.0.1");
 }
 
 }  // namespace
