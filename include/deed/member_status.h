@@ -53,6 +53,7 @@ struct MemberStatus {
   LogState log_state = LogState::kAbsent;
   // Unset unless the writer of this log answered. A kReadOnly node asks no writer.
   std::optional<MemberReport> report;
+  std::string unreachable_reason = {};  // The error, if the writer was asked and did not answer.
 };
 
 }  // namespace deed

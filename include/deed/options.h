@@ -78,8 +78,8 @@ struct NodeOptions {
   // port on the address through which this machine reaches the store if that address is private,
   // and otherwise on loopback.
   std::string peer_listen;
-  // HOST[:PORT] that other nodes dial. Default: `peer_listen`, or the host name if that is a
-  // wildcard address.
+  // HOST[:PORT] that other nodes dial. Default: `peer_listen`. For a wildcard address, it is the
+  // address through which this machine reaches the store, or the host name instead of loopback.
   std::string peer_advertise;
   // Bound on the memory of all requests: uploads, pending operations, reads and listings.
   uint64_t buffer_limit_bytes = uint64_t{448} << 20;

@@ -71,8 +71,11 @@ std::string FormatBottlenecks(const Json& members) {
   std::string text;
   for (const Json& member : members) {
     const std::string server_id = FormatValue(GetString(member, "server_id"));
-    if (const std::string reason = GetString(member, "degraded_reason"); !reason.empty()) {
-      text += fmt::format("degraded: {}: {}\n", server_id, FormatValue(reason));
+    for (const std::string state : {"unreachable", "degraded"}) {
+      if (const std::string reason = GetString(member, (state + "_reason").c_str());
+          !reason.empty()) {
+        text += fmt::format("{}: {}: {}\n", state, server_id, FormatValue(reason));
+      }
     }
     for (const Json& limit : member.value("limits", Json::array())) {
       text += fmt::format("limit: {}: {} at {} requests/s\n", server_id,

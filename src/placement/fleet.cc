@@ -44,14 +44,15 @@ MemberReport DecodeReport(const pb::NodeReport& message, bool is_stalled) {
 
 }  // namespace
 
-// Returns nullopt unless the writer of `member`'s log answers.
-Task<std::optional<MemberReport>> Fleet::RequestReport(const pb::Member& member,
-                                                       TimePoint deadline) {
+// Fails unless the writer of `member`'s log answers.
+Task<Result<MemberReport>> Fleet::RequestReport(const pb::Member& member, TimePoint deadline) {
   PeerRequest request;
   request.message.set_describe_node(true);
   const Result<pb::Reply> reply = co_await peers_.Call(member.peer_address(), request, deadline);
-  if (!reply.ok() || reply->report().log_id() != member.log_id()) {
-    co_return std::nullopt;
+  DEED_CO_RETURN_IF_ERROR(reply.status());
+  if (reply->report().log_id() != member.log_id()) {
+    co_return MakeError(StatusCode::kUnavailable, "the process at {} does not write this log",
+                        member.peer_address());
   }
   co_return DecodeReport(reply->report(), reply->is_stalled());
 }
@@ -67,7 +68,11 @@ Task<Status> Fleet::DescribeMember(const pb::Member& member, MemberStatus& statu
             .is_server = member.has_retention_ms(),
             .log_state = GetLogState(head)};
   if (status.log_state == LogState::kOpen && identity_.mode != NodeMode::kReadOnly) {
-    status.report = co_await RequestReport(member, deadline);
+    Result<MemberReport> report = co_await RequestReport(member, deadline);
+    status.unreachable_reason = report.status().message();
+    if (report.ok()) {
+      status.report = *std::move(report);
+    }
   }
   co_return Status();
 }

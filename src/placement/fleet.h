@@ -19,7 +19,7 @@ class Fleet {
   Task<Result<std::vector<MemberStatus>>> DescribeMembers(TimePoint deadline);
 
  private:
-  Task<std::optional<MemberReport>> RequestReport(const pb::Member& member, TimePoint deadline);
+  Task<Result<MemberReport>> RequestReport(const pb::Member& member, TimePoint deadline);
   Task<Status> DescribeMember(const pb::Member& member, MemberStatus& status, TimePoint deadline);
 
   PoolAccess& pool_;

@@ -32,6 +32,9 @@ Json EncodeMember(const MemberStatus& member) {
                {"log_id", member.log_id},
                {"log_state", kLogStateNames.at(std::to_underlying(member.log_state))},
                {"reachable", member.report.has_value()}};
+  if (!member.unreachable_reason.empty()) {
+    json["unreachable_reason"] = member.unreachable_reason;
+  }
   if (member.report) {
     json.update({{"epoch", member.report->epoch},
                  {"led_namespace_count", member.report->led_namespace_count},

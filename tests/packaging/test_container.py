@@ -139,7 +139,7 @@ def start_store(cleanup):
         f"--listen={STORE_ADDRESS}:9000",
         "--latency=none",
     ]
-    command += ["--access-key-id=id", f"--secret-access-key={TOKEN}"]
+    command += ["--bucket=my-bucket", "--access-key-id=id", f"--secret-access-key={TOKEN}"]
     emulator = cleanup.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
     cleanup.callback(emulator.kill)
     assert emulator.stdout.readline()
