@@ -13,6 +13,7 @@ namespace {
 
 // The digests of transactions are odd.
 constexpr uint64_t kRestoreDigest = 2;
+constexpr uint64_t kUnknownUseDigest = 4;
 
 }  // namespace
 
@@ -71,6 +72,14 @@ Task<Result<pb::Reply>> IdClaims::FindOwnReceipt(const Denial& denial, TimePoint
     return sender_.SendAbort(std::move(fence), deadline);
   }
   return reader_.FindOutcome(home_, operation_.operation_id(), deadline);
+}
+
+void IdClaims::ReportClaimInHomeAsReuse(pb::Reply& reply) const {
+  if (reply.receipt().refusal() == pb::Receipt::ABORTED &&
+      reply.receipt().mutation_digest() == operation_.mutation_digest()) {
+    runtime_.Count<"node.claims_in_own_home">();
+    reply.mutable_receipt()->set_mutation_digest(kUnknownUseDigest);
+  }
 }
 
 IdClaims::Stage IdClaims::GetStage(const std::string& namespace_name) const {

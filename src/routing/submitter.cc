@@ -168,6 +168,9 @@ Task<Result<pb::Reply>> Submitter::RunTry(Call& call, IdClaims& claims) {
     message.set_is_id_fenced(claims.IsHomeFenced());
   }
   Result<pb::Reply> reply = co_await sender_.SendOnce(call.submission, call.deadline);
+  if (reply.ok()) {
+    claims.ReportClaimInHomeAsReuse(*reply);
+  }
   if (!reply.ok() || reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
     co_return reply;
   }
