@@ -40,7 +40,7 @@ Two owners need a seal or a binding, so S99 checks the store there, and publishe
 | A check for cached replies | Written, and then removed. A sealer reads, writes and rereads the head and a slot, so no seal succeeds through a cache: `NoSealSucceedsThroughACache`. |
 | A whole round before each deletion | It raised the collector's requests in `ChurnTest` to 0.119 per part, with a budget of 0.1. |
 | Two false writes to a key that lives for 10 s | Chosen. They take one round trip, and checks start at most three times per write latency. |
-| Waiting for their rejections | With all replies to PUTs lost, no table could be bound. With one write a second per key, a takeover took 3.7 s. After 0.5 s, a read now decides. |
+| Waiting for their rejections | With all replies to PUTs lost, no table could be bound. With one write a second per key, a takeover took 3.7 s. A read after 0.5 s then decided, which was [wrong](bugs/condition_check_passes_without_refusal.md). |
 
 These are the seconds until every table of the leader has committed again (`first_commit_max_s` of `deed-load-sim`), as mean / worst.
 

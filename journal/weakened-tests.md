@@ -146,3 +146,8 @@ the verdicts on C++ tests, mutants and models rest on reading. "Follows the manu
 
 Six of the eight scenarios also ran with seed 1 and `--split-load 0`. All met their limits of recovery and of absolute latency, two with exactly the permitted 3 s.
 Only `one_table_burst` split its table, so the ratios between shards did not apply. No scenario kills a leader during a split that the default policy has started.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `KnownBugSealReplacesASegmentIfTheStoreTurnsUnsafeAfterItsCheck` must now pass, under a new name | Stricter | S131. A new expected failure shows the concurrent case. |
+| The drain test accepts no probe key, and the garbage check only one of a running verifier | Stricter | A retirement deletes the key. |

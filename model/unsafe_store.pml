@@ -6,7 +6,8 @@
  *
  * Properties:
  *   - At most one node uses its write of the register, to serve a term or to delete.
- *   - A seal replaces a segment only if the defect began after the sealer's check had begun.
+ *   - A seal replaces a segment only if the defect began after the sealer's check had begun,
+ *     and the segment was written after the sealer had begun (S131).
  * REACH_SEAL_REPLACES_SEGMENT shows the loss that remains in that case.
  *
  * Abstractions: a check is one step, which passes only while the store is correct. A node whose check
@@ -37,9 +38,12 @@ active [2] proctype write_register() {
 active proctype write_segment() { d_step { slot == EMPTY -> slot = SEGMENT } }
 
 active proctype seal_log() {
-    bit was_unsafe;
-    was_unsafe = ignores_conditions;
+    bit was_unsafe, was_written;
+    slot == EMPTY;  /* An earlier walk. */
+    d_step { was_unsafe = ignores_conditions; was_written = slot == SEGMENT }
+#ifndef MUTANT_SEAL_USES_EARLIER_WALK
     slot == EMPTY;
+#endif
 #ifndef MUTANT_SEAL_IS_NOT_CHECKED
     !ignores_conditions;
 #endif
@@ -48,7 +52,7 @@ active proctype seal_log() {
 #ifdef REACH_SEAL_REPLACES_SEGMENT
         assert(slot == EMPTY);
 #endif
-        assert(slot == EMPTY || !was_unsafe);
+        assert(slot == EMPTY || (!was_unsafe && !was_written));
         slot = SEAL
     }
 }

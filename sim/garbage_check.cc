@@ -10,6 +10,7 @@
 #include "format/keys.h"
 #include "gc/index_root.h"
 #include "log/log_options.h"
+#include "node/node_components.h"
 #include "sim/stored_message.h"
 
 namespace deed::sim {
@@ -137,6 +138,12 @@ std::string FindZonalGarbage(Context& context, const std::set<std::string>& old_
   return "";
 }
 
+bool IsKeyOfLiveVerifier(Context& context, const std::string& key) {
+  return std::ranges::any_of(context.cluster.nodes(), [&](SimNode& node) {
+    return node.is_started() && node.core().components().conditions.OwnsKey(key);
+  });
+}
+
 // Describes one thing that remains to be collected. Returns an empty string if there is none.
 // `first_probe_key` keeps, between calls, the first probe key that was the only thing left.
 std::string FindGarbage(Context& context, const std::set<std::string>& old_keys,
@@ -168,7 +175,9 @@ std::string FindGarbage(Context& context, const std::set<std::string>& old_keys,
   const auto index_keys = has_old_collector_key ? GetIndexKeys(context) : std::set<std::string>();
   // A busy collector always has one probe key (S99), which it keeps replacing.
   const std::vector<std::string> probe_keys = objects.ListKeys("probe/");
-  const bool has_only_new_probe = probe_keys.size() == 1 && !old_keys.contains(probe_keys.front());
+  const bool has_only_new_probe = probe_keys.size() == 1 &&
+                                  !old_keys.contains(probe_keys.front()) &&
+                                  IsKeyOfLiveVerifier(context, probe_keys.front());
   for (const std::string& key : objects.ListKeys()) {
     if (has_only_new_probe && key == probe_keys.front()) {
       continue;

@@ -23,6 +23,7 @@ class UnsafeTakeoverScenario {
   SeedResult Run() {
     (this->*random_.DrawOneOf({&UnsafeTakeoverScenario::RaceForBinding,
                                &UnsafeTakeoverScenario::TakeOverLog,
+                               &UnsafeTakeoverScenario::SealAfterCheck,
                                &UnsafeTakeoverScenario::CollectGarbage}))();
     reporter_.Check(second_.pool().guard->status().code() == StatusCode::kMisconfigured,
                     "S99: a node keeps using a store that ignores conditions");
@@ -75,6 +76,14 @@ class UnsafeTakeoverScenario {
   // The leader may only be paused, so any seal could replace a segment that it acknowledges.
   void TakeOverLog() {
     reporter_.Check(first_.Run(PublishPart(first_)), "liveness: the part was not committed");
+    if (random_.DrawBool(0.5)) {
+      second_.core().components().conditions.PrepareKey();
+      cluster_.scheduler().RunFor(1s);
+      cluster_.server().SetFaults({{.key_prefix = "probe/",
+                                    .methods = {StoreMethod::kPut},
+                                    .throttle = 1,
+                                    .max_fault_count = 20}});
+    }
     cluster_.CrashNode(first_);
     IgnoreConditions();
     cluster_.server().SetObserver([this](const AppliedChange& change) {
@@ -86,6 +95,23 @@ class UnsafeTakeoverScenario {
     } else {
       RunCollector(0s);
     }
+  }
+
+  // The defect begins after the check of a sealer whose last walk lacks the newest segment.
+  void SealAfterCheck() {
+    const LogId log = first_.core().components().own_log.GetSession()->log();
+    LogTail tail(second_.pool(), log);
+    const TimePoint deadline = cluster_.scheduler().GetTime() + 1min;
+    reporter_.Check(second_.Run(tail.Refresh(deadline)).ok(), "liveness: the log is unreadable");
+    reporter_.Check(first_.Run(PublishPart(first_)), "liveness: the part was not committed");
+    const uint64_t position = first_.pool().guard->GetAcknowledgedPosition(log);
+    cluster_.CrashNode(first_);
+    IgnoreConditions();
+    const auto view =
+        second_.Run(tail.Seal(deadline, [](TimePoint) -> Task<Status> { co_return Status(); }));
+    reporter_.Check(view.ok() && (*view)->end_position >= position,
+                    "S131: a seal has replaced a segment of a crashed leader");
+    second_.Run(PublishPart(second_));
   }
 
   // Committed markers wait for their retention period when the store turns unsafe.

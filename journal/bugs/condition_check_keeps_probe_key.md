@@ -12,8 +12,8 @@ The oracle was wrong to require a moment without any probe key. Its first replac
 It now accepts a sole new key only after it has seen the deletion of an earlier such key. A second review found that the successor itself could still leak unnoticed.
 
 `test_pool_drains_to_its_control_objects_after_a_drop_and_a_crash` also always found a key. The first guess was that the deletion after an idle round had no effect. It works: the key
-was that of the killed node, and the sweep deletes it only after five minutes. The test now ignores the probe keys that exist at the crash, which is less strict. Deleting that key
-when the node's log is retired would restore the former test.
+was that of the killed node, and the sweep deletes it only after five minutes. The key's name now starts with the id of its node's log, and the retirement of that log lists and deletes it.
+The test again accepts no probe key, and the oracle only one that a running verifier still uses.
 
 ## A false stop
 

@@ -23,9 +23,11 @@ after each write instead of beside it. It would leave the stale reads above.
 | A write with a false condition beside each segment | Finds a store that ignores all conditions at once. It doubles the PUTs, and misses one bad proxy among several, as well as every cache. |
 | Checks every few seconds | Shortens the period in proportion. Each round has 12 requests, and an idle node has a budget of one a second. |
 
-S99 leaves three cases. The defect begins between a sealer's check and its seal, which `REACH_SEAL_REPLACES_SEGMENT` in `model/unsafe_store.pml` shows. It affects only
-the path of an old leader, or only the zonal buckets. Or a delayed write that should have been rejected replaces a seal or a register; its sender acknowledges nothing, but the pool may need a repair.
+S99 leaves a defect that begins after a sealer's check, or affects only the old leader's path or the zonal buckets. Two rules limit all three to a leader that commits while it is sealed.
+The sealer walks the log again (S131), so it replaces no segment of a crashed or paused leader. A leader acknowledges only with a read of its open head from the last second (S5).
+`REACH_SEAL_REPLACES_SEGMENT` in `model/unsafe_store.pml` shows the rest. Closing it needs the head read after each write instead of beside it, which adds a GET's latency to every publish.
+A delayed write that should have been rejected can also replace a seal or a register; its sender acknowledges nothing, but the pool may need a repair.
 `deed probe` through a new proxy, before the nodes use it, remains the protection.
 
 **Tests.** `ConditionVerifierTest` in `tests/library/pool_setup_test.cc`, `sim/unsafe_takeover_scenario.cc` and `sim/unsafe_store_check.cc`.
-`LogTest.KnownBugSealReplacesASegmentIfTheStoreTurnsUnsafeAfterItsCheck` is expected to fail.
+`LogTest.KnownBugSealReplacesAConcurrentSegmentIfTheStoreTurnsUnsafeAfterItsCheck` is expected to fail.

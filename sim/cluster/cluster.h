@@ -26,6 +26,7 @@ class Cluster {
   ModelServer& server() { return server_; }
   ZonalBuckets& zonal_buckets() { return zonal_buckets_; }
   Network& network() { return network_; }
+  std::list<SimNode>& nodes() { return nodes_; }
   // A runtime that belongs to no node.
   SimRuntime& runtime() { return runtime_; }
   // The settings of the nodes that StartNode starts from now on.

@@ -56,6 +56,8 @@ class SimNode {
   // For Tasks that end with the process.
   TaskScope& tasks() { return tasks_; }
 
+  bool is_started() const { return core_.has_value(); }
+
   // The remaining methods require a successful Start.
   NodeCore& core() { return *core_; }
   SimTransport& transport() { return *transport_; }

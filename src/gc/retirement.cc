@@ -11,6 +11,7 @@
 #include "log/log_options.h"
 #include "log/segment_copy.h"
 #include "pool/binding.h"
+#include "pool/probe_objects.h"
 #include "runtime/combinators.h"
 #include "zonal/cleanup.h"
 
@@ -173,6 +174,7 @@ Task<Status> RetireLog(ActorContext& actor, const pb::LogCut& cut, TimePoint dea
   DEED_CO_ASSIGN_OR_RETURN(const pb::Head head,
                            co_await RetireHead(actor.pool, log, cut.sealed(), deadline));
   actor.retired_logs[log] = GetSealSlots(head);
+  std::ignore = co_await DeleteProbeKeys(actor.pool, log);  // The sweep makes up for a failure.
   co_return Status();
 }
 

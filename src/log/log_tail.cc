@@ -132,9 +132,16 @@ Task<Status> LogTail::CreateSeal() {
     }
   };
   start_check();  // It runs beside the fence if the log is known to need a seal.
+  // S131: if the store turns unsafe after the check, the seal still replaces no earlier segment.
+  std::optional<Future<Status>> walk;
+  if (check) {
+    walk = SpawnFuture(scope, refresher_.Run(kNoDeadline));
+  }
   DEED_CO_RETURN_IF_ERROR(
       (co_await FenceHead(pool_, log_, pool_.runtime.GetTime() + kStallTimeout)).status());
-  if (!view_) {
+  if (walk) {
+    DEED_CO_RETURN_IF_ERROR(co_await walk->Take());
+  } else if (!view_) {
     DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(kNoDeadline));
   }
   start_check();

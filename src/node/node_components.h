@@ -34,6 +34,11 @@ struct NodeComponents {
                                        options.collector, tuning.collector);
   }
 
+  std::optional<LogId> FindOwnLogId() const {
+    const SessionPointer session = own_log.GetSession();
+    return session == nullptr ? std::nullopt : std::optional(session->log());
+  }
+
   PoolAccess& pool;
   PeerTransport* const transport;
   const pb::Pool settings;
@@ -48,7 +53,7 @@ struct NodeComponents {
       options.mode,
       pool.CreateUniqueId(),
       GetMemberShardIndex(options.server_id, settings.member_shard_count())};
-  ConditionVerifier conditions{pool, tuning.store_monitor};
+  ConditionVerifier conditions{pool, tuning.store_monitor, [this] { return FindOwnLogId(); }};
   LogTailCache tails{pool};
   PeerVerifier verifier{pool, identity, settings.member_shard_count()};
   PeerClient peers{pool, identity, tuning.peer, verifier, transport};

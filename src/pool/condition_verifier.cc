@@ -3,10 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <array>
 #include <tuple>
 #include <utility>
 
+#include "attempt/store_controller.h"
 #include "pool/store_safety.h"
 #include "runtime/combinators.h"
 
@@ -16,21 +16,12 @@ namespace {
 // Both are far below the collector's probe_lifetime, after which a key may disappear.
 constexpr Duration kConditionCheckTimeout = 30s;
 constexpr Duration kConditionKeyLifetime = 10s;
-// The false writes get this many median write latencies for their replies.
-constexpr int kMaxReplyLatencyFactor = 8;
 // No check can exclude a defect that begins just before the seal, so a recent one is as good.
 constexpr Duration kMaxSealCheckAge = 1s;
 // Bounds the requests of a mass takeover. A caller waits for at most this fraction of a write.
 constexpr int kChecksPerWriteLatency = 3;
-
-// Returns a version that has the syntax of `revision`'s, but that the key has never had.
-StoredRevision CreateFalseBase(StoredRevision revision) {
-  std::string version = revision.token.value_or(VersionToken()).value;
-  const size_t index = version.size() / 2;
-  version.replace(index, 1, version[index] == '0' ? "1" : "0");
-  revision.token = VersionToken{std::move(version)};
-  return revision;
-}
+// Bounds the checks that wait for a failing store. While it throttles, they would delay each other.
+constexpr size_t kMaxRunningCheckCount = 4;
 
 Task<Status> WaitForConditionCheck(Future<Status> result, TimePoint deadline) {
   if (!co_await result.Wait(deadline)) {
@@ -39,34 +30,11 @@ Task<Status> WaitForConditionCheck(Future<Status> result, TimePoint deadline) {
   co_return result.Get();
 }
 
-Task<Status> SendFalseWrites(PoolAccess& pool, std::string key, StoredRevision revision) {
-  const TimePoint deadline =
-      pool.runtime.GetTime() +
-      std::max(kInitialProbeTimeout, kMaxReplyLatencyFactor * pool.control_writes.latency.median());
-  const std::array bases = {StoredRevision(), CreateFalseBase(revision)};
-  const auto verify = [&](size_t index) {
-    return VerifyRejection(pool, PrepareOverwrite(pool, key, bases.at(index), "").second, deadline);
-  };
-  const Status status = co_await RunInParallel(pool.runtime, bases.size(), bases.size(), verify);
-  if (status.ok() || !IsTransient(status.code())) {
-    co_return status;
-  }
-  // All other writes succeed without replies, so a takeover must not depend on these.
-  pool.runtime.Count<"probe.unanswered_condition_checks">();
-  DEED_CO_ASSIGN_OR_RETURN(
-      const ProbeObservation stored,
-      co_await ReadProbeObject(pool, {.key = key},
-                               pool.runtime.GetTime() + kConditionCheckTimeout));
-  co_return stored.attempt_id == revision.attempt_id
-      ? Status()
-      : MakeStoreDefect(kCreateCheck, "a write with a false condition changed its key");
-}
-
 }  // namespace
 
 void ConditionVerifier::PrepareKey() {
   if (key_ == nullptr || key_->is_discarded.IsReady()) {
-    key_ = std::make_shared<ProbeKey>(pool_);
+    key_ = std::make_shared<ProbeKey>(pool_, get_own_log_());
     keys_.Spawn(KeepKey(key_));
   }
 }
@@ -104,20 +72,28 @@ Task<> ConditionVerifier::DeleteKey(TimePoint deadline) {
 
 Task<> ConditionVerifier::KeepKey(std::shared_ptr<ProbeKey> key) {
   const TimePoint deadline = runtime_.GetTime() + kConditionCheckTimeout;
-  key->revision.Set(co_await CreateProbeRegister(pool_, key->name, deadline));
-  if (key->revision.Get().ok()) {
+  key->creation.Set(co_await key->registers.AddRegister(pool_, deadline));
+  if (key->creation.Get().ok()) {
     co_await key->is_discarded.Wait(runtime_.GetTime() + kConditionKeyLifetime);
   }
   key->is_discarded.Set(true);
   co_await key->released.WaitUntil([&] { return key->user_count == 0; });
-  std::ignore = co_await key->objects.DeleteAll();
+  std::ignore = co_await key->registers.objects.DeleteAll();
 }
 
 Task<Status> ConditionVerifier::RunCheck(TimePoint start_time) {
   co_await SleepUntil(start_time);
+  co_await check_ended_.WaitUntil([this] {
+    const bool is_throttled = pool_.controller->writes().IsLimited() ||
+                              (key_ != nullptr && key_->registers.was_throttled);
+    return running_check_count_ < (is_throttled ? 1 : kMaxRunningCheckCount);
+  });
   next_result_.reset();
   runtime_.Count<"probe.condition_checks">();
+  ++running_check_count_;
   Status status = co_await CheckCurrentKey();
+  --running_check_count_;
+  check_ended_.NotifyAll();
   if (status.code() == StatusCode::kMissingObject) {  // The sweep has deleted the key.
     status = Status(StatusCode::kUnavailable, status.message());
   }
@@ -133,9 +109,10 @@ Task<Status> ConditionVerifier::CheckCurrentKey() {
     --key->user_count;
     key->released.NotifyAll();
   };
-  co_await key->revision.Wait();
-  DEED_CO_RETURN_IF_ERROR(key->revision.Get().status());
-  const Status status = co_await SendFalseWrites(pool_, key->name, *key->revision.Get());
+  co_await key->creation.Wait();
+  DEED_CO_RETURN_IF_ERROR(key->creation.Get());
+  const Status status = co_await VerifyFalseWritesAreRefused(
+      pool_, key->registers, runtime_.GetTime() + kConditionCheckTimeout);
   if (!status.ok()) {
     key->is_discarded.Set(true);
   }

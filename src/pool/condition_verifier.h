@@ -4,9 +4,10 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "attempt/pool_access.h"
-#include "pool/probe_objects.h"
+#include "pool/false_writes.h"
 #include "pool/store_safety.h"
 #include "runtime/condition.h"
 #include "runtime/task_scope.h"
@@ -17,15 +18,17 @@ namespace deed {
 // beside the writes of a takeover (S99). Concurrent callers share it.
 class ConditionVerifier {
  public:
-  explicit ConditionVerifier(PoolAccess& pool, StoreMonitorTuning tuning = {})
-      : pool_(pool), tuning_(tuning) {}
+  // The keys belong to the log that `get_own_log` returns; see ProbeObjects.
+  explicit ConditionVerifier(
+      PoolAccess& pool, StoreMonitorTuning tuning = {},
+      std::function<std::optional<LogId>()> get_own_log = [] { return std::nullopt; })
+      : pool_(pool), tuning_(tuning), get_own_log_(std::move(get_own_log)) {}
 
   // Starts to create the key of the next checks, unless it exists.
   void PrepareKey();
 
-  // Returns once the store has rejected both kinds of false condition, in writes that were sent
-  // after this call. If their replies are lost, a read must show that neither was applied. Stops
-  // the process if ConfirmStoreDefect finds that it accepts them.
+  // Returns once the store has refused both kinds of false condition, in writes that were sent
+  // after this call. Stops the process if ConfirmStoreDefect finds that it accepts them.
   Task<Status> VerifyConditions(TimePoint deadline);
 
   // Starts a check beside the detection of a failed leader. The result waits for that check, or for
@@ -37,14 +40,18 @@ class ConditionVerifier {
   // Also waits for the deletion.
   Task<> DeleteKey(TimePoint deadline);
 
- private:
-  // A register that no write changes on a correct store.
-  struct ProbeKey {
-    explicit ProbeKey(PoolAccess& pool) : objects(pool) {}
+  // Returns true if `name` is the key of the next checks.
+  bool OwnsKey(const std::string& name) const {
+    return key_ != nullptr && key_->registers.objects.HasKey(name) && !key_->is_discarded.IsReady();
+  }
 
-    ProbeObjects objects;
-    const std::string name = objects.CreateKey();
-    Future<Result<StoredRevision>> revision;
+ private:
+  // The keys that consecutive checks share. Without faults, there is one.
+  struct ProbeKey {
+    ProbeKey(PoolAccess& pool, std::optional<LogId> owner) : registers{ProbeObjects(pool, owner)} {}
+
+    ProbeRegisters registers;
+    Future<Status> creation;
     Future<bool> is_discarded;  // No further check starts to use it.
     size_t user_count = 0;
     Condition released;
@@ -57,11 +64,14 @@ class ConditionVerifier {
 
   PoolAccess& pool_;
   const StoreMonitorTuning tuning_;
+  const std::function<std::optional<LogId>()> get_own_log_;
   Runtime& runtime_ = pool_.runtime;
   std::shared_ptr<ProbeKey> key_;
   // Checks overlap, so that no caller waits for an earlier one.
   std::optional<Future<Status>> next_result_;  // Of the check that has not started.
   TimePoint last_start_time_ = TimePoint::min();
+  size_t running_check_count_ = 0;
+  Condition check_ended_;
   TaskScope keys_{runtime_};  // Each Task ends with the deletion of one key.
   TaskScope checks_{runtime_};
 };

@@ -1,5 +1,8 @@
 #include "pool/probe_objects.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "attempt/deleter.h"
 #include "attempt/reader.h"
 #include "base/errors.h"
@@ -57,9 +60,23 @@ Task<Result<ProbeObservation>> ReadProbeObject(PoolAccess& pool, GetRequest requ
   co_return stored;
 }
 
-ProbeObjects::ProbeObjects(PoolAccess& pool)
+Task<Status> DeleteProbeKeys(PoolAccess& pool, LogId owner) {
+  const TimePoint deadline = pool.runtime.GetTime() + kBestEffortTimeout;
+  ListRequest request{.prefix = "probe/" + owner.ToString()};
+  DEED_CO_ASSIGN_OR_RETURN(const ListReply page,
+                           co_await ListPage(pool, std::move(request), deadline));
+  std::vector<std::string> keys;
+  std::ranges::transform(page.objects, std::back_inserter(keys), &ListedObject::key);
+  co_return keys.empty() ? Status()
+                         : (co_await DeleteKeys(pool, std::move(keys), deadline)).status();
+}
+
+ProbeObjects::ProbeObjects(PoolAccess& pool, std::optional<LogId> owner)
     : pool_(pool),
-      key_prefix_(fmt::format("probe/{}/", EncodeHex(ViewBytes(pool.CreateAttemptId().bytes)))) {}
+      key_prefix_(
+          fmt::format("probe/{}", owner.value_or(LogId{pool.CreateUniqueId()}).ToString())) {
+  key_prefix_ += fmt::format("{:016x}/", pool.CreateUniqueId());
+}
 
 std::string ProbeObjects::CreateKey() {
   return keys_.emplace_back(fmt::format("{}{}", key_prefix_, keys_.size()));

@@ -45,14 +45,18 @@ struct ProbeObservation {
 Task<Result<ProbeObservation>> ReadProbeObject(PoolAccess& pool, GetRequest request,
                                                TimePoint deadline);
 
+// Deletes the keys that belong to the log `owner`.
+Task<Status> DeleteProbeKeys(PoolAccess& pool, LogId owner);
+
 // Keys under a random `probe/` prefix, so that no two checks contend. The collector deletes the
-// objects that remain.
+// objects that remain: when it retires the log `owner`, and otherwise after its probe_lifetime.
 class ProbeObjects {
  public:
-  explicit ProbeObjects(PoolAccess& pool);
+  explicit ProbeObjects(PoolAccess& pool, std::optional<LogId> owner = std::nullopt);
 
   // Returns a new key.
   std::string CreateKey();
+  bool HasKey(std::string_view key) const { return key.starts_with(key_prefix_); }
 
   // Tries once to delete all keys, of which there must be at least one.
   Task<Status> DeleteAll();

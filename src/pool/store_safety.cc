@@ -15,10 +15,12 @@
 #include "pool/probe_objects.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
+#include "zonal/zonal_store.h"
 
 namespace deed {
 namespace {
 
+constexpr const char* kZonalProbeKey = "probe";
 // A single 412 may be spurious (S2).
 constexpr int kMaxRejectionCount = 16;
 constexpr uint64_t kRoundsPerLifecycleCheck = 10;
@@ -36,15 +38,57 @@ Task<Result<VersionToken>> TransmitProbe(PoolAccess& pool, const Attempt& attemp
   co_return reply;
 }
 
-// A 409 says nothing about the condition.
-bool IsConcurrentWriteError(const Status& status) {
-  const auto* error = status.GetDetail<StoreError>();
-  return error != nullptr && error->http_status == 409;
+// Sends `false_write`, whose condition does not hold, until the store refuses it.
+Task<Status> VerifyRejection(PoolAccess& pool, Attempt false_write, TimePoint deadline) {
+  Backoff backoff(pool.runtime);
+  Duration timeout = kInitialProbeTimeout;
+  while (true) {
+    const Result<VersionToken> reply = co_await TransmitProbe(pool, false_write, timeout, deadline);
+    if (reply.ok()) {
+      co_return MakeAcceptedWriteDefect(false_write);
+    }
+    if (IsConditionRefusal(reply.status())) {
+      co_return Status();
+    }
+    if (!IsTransient(reply.code()) && reply.code() != StatusCode::kPreconditionFailed) {
+      co_return reply.status();
+    }
+    if (!co_await backoff.Wait(deadline)) {
+      co_return Status(StatusCode::kUnavailable, reply.status().message());
+    }
+  }
 }
 
-Status MakeAcceptedWriteDefect(const Attempt& false_write) {
-  return MakeStoreDefect(false_write.request.if_match ? kStaleVersionCheck : kCreateCheck,
-                         "a write with a false condition was accepted");
+// The key is permanent, because no sweep would delete it after a crash.
+Task<Status> CheckZonalBucket(ZonalBucket& bucket, TimePoint deadline) {
+  PoolAccess& pool = bucket.pool();
+  DEED_CO_RETURN_IF_ERROR(
+      co_await EnsureObject(pool, kZonalProbeKey, {ObjectKind::kProbe}, deadline));
+  const Status status = co_await VerifyRejection(
+      pool, Attempt::Create(kZonalProbeKey, {ObjectKind::kProbe}, pool.CreateAttemptId()),
+      deadline);
+  if (!status.ok()) {  // A bucket that has just lost its objects accepts the write too.
+    DEED_CO_RETURN_IF_ERROR(co_await bucket.CheckIdentity(deadline));
+  }
+  co_return status;
+}
+
+// Ignores an active zonal bucket that is unreachable, since logs need only two of them.
+Task<Status> FindZonalDefect(PoolAccess& pool, TimePoint deadline) {
+  ZonalStore* const zonal = GetZonalStore(pool);
+  if (zonal == nullptr || zonal->config().active_number() == 0) {
+    co_return Status();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(BucketSet* const set, zonal->GetSet(zonal->config().active_number()));
+  const auto check = [&](size_t index) -> Task<Status> {
+    ZonalBucket& bucket = *set->buckets.at(index);
+    const Status status = co_await CheckZonalBucket(bucket, deadline);
+    co_return status.GetDetail<StoreDefect>() == nullptr
+        ? Status()
+        : MakeStoreDefect(kCreateCheck,
+                          fmt::format("the zonal bucket {} accepted the write", bucket.name()));
+  };
+  co_return co_await RunInParallel(pool.runtime, kZonalBucketCount, kZonalBucketCount, check);
 }
 
 // Each read precedes a write and is repeated after it, so a cache of any reply is noticed.
@@ -89,7 +133,7 @@ class ConsistencyCheck {
         current_ = std::move(next);
         co_return Status();
       }
-      rejection_count += is_rejected && !IsConcurrentWriteError(reply.status()) ? 1 : 0;
+      rejection_count += IsConditionRefusal(reply.status()) ? 1 : 0;
       if (!co_await backoff.Wait(deadline_)) {
         co_return Status(StatusCode::kUnavailable, reply.status().message());
       }
@@ -179,8 +223,11 @@ Task<Status> CheckChecksums(PoolAccess& pool, ProbeObjects& objects, TimePoint d
 // Returns the defect that one round proves. Any other failure is only logged.
 Task<Status> FindDefect(PoolAccess& pool, Duration timeout, bool checks_lifecycle) {
   const TimePoint deadline = pool.runtime.GetTime() + timeout;
-  const Status status = co_await (checks_lifecycle ? CheckStoreSafety(pool, deadline)
-                                                   : CheckConsistency(pool, deadline));
+  Status status = co_await (checks_lifecycle ? CheckStoreSafety(pool, deadline)
+                                             : CheckConsistency(pool, deadline));
+  if (status.ok()) {
+    status = co_await FindZonalDefect(pool, deadline);
+  }
   pool.runtime.Count<"probe.periodic_checks">();
   if (status.GetDetail<StoreDefect>() != nullptr && pool.runtime.GetTime() < deadline) {
     co_return status;
@@ -213,6 +260,17 @@ Task<Status> CheckStoreIfDue(PoolAccess& pool, std::shared_ptr<TimePoint> due_ti
 
 }  // namespace
 
+bool IsConditionRefusal(const Status& reply) {
+  const auto* error = reply.GetDetail<StoreError>();
+  return reply.code() == StatusCode::kPreconditionFailed &&
+         (error == nullptr || error->http_status != 409);
+}
+
+Status MakeAcceptedWriteDefect(const Attempt& false_write) {
+  return MakeStoreDefect(false_write.request.if_match ? kStaleVersionCheck : kCreateCheck,
+                         "a write with a false condition was accepted");
+}
+
 Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline) {
   ProbeObjects objects(pool);
   ConsistencyCheck check(pool, objects.CreateKey(), deadline);
@@ -234,27 +292,6 @@ Task<Status> CheckStoreSafety(PoolAccess& pool, TimePoint deadline) {
     GetLogger().warn("{}", warning);
   }
   co_return Status();
-}
-
-Task<Status> VerifyRejection(PoolAccess& pool, Attempt false_write, TimePoint deadline) {
-  Backoff backoff(pool.runtime);
-  Duration timeout = kInitialProbeTimeout;
-  while (true) {
-    const Result<VersionToken> reply = co_await TransmitProbe(pool, false_write, timeout, deadline);
-    if (reply.ok()) {
-      co_return MakeAcceptedWriteDefect(false_write);
-    }
-    if (reply.code() == StatusCode::kPreconditionFailed) {
-      if (!IsConcurrentWriteError(reply.status())) {
-        co_return Status();
-      }
-    } else if (!IsTransient(reply.code())) {
-      co_return reply.status();
-    }
-    if (!co_await backoff.Wait(deadline)) {
-      co_return Status(StatusCode::kUnavailable, reply.status().message());
-    }
-  }
 }
 
 Task<Status> ConfirmStoreDefect(PoolAccess& pool, Status check_status, Duration timeout) {

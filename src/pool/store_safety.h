@@ -29,8 +29,9 @@ Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline);
 // Runs CheckConsistency and CheckLifecycleRules concurrently, and logs the warnings.
 Task<Status> CheckStoreSafety(PoolAccess& pool, TimePoint deadline);
 
-// Sends `false_write`, whose condition does not hold, until the store rejects it.
-Task<Status> VerifyRejection(PoolAccess& pool, Attempt false_write, TimePoint deadline);
+// Returns true if `reply` states that the condition of its write was false. A 409 does not.
+bool IsConditionRefusal(const Status& reply);
+Status MakeAcceptedWriteDefect(const Attempt& false_write);
 
 // Returns `check_status` unless it shows a defect. Then it repeats CheckConsistency, and stops the
 // process if that finds one too. Otherwise it fails with kUnavailable. `timeout` is that of

@@ -76,13 +76,10 @@ def test_pool_drains_to_its_control_objects_after_a_drop_and_a_crash(collected_c
     assert sum(blob_hash.endswith(b"PACK") for blob_hash in blob_hashes) >= 4
     assert len(blob_hashes) >= 8
     crashed.kill()
-    # The sweep deletes the probe key of a crashed node only after five minutes.
-    abandoned_keys = set(pool.list_keys("probe/"))
     cluster.run_deed("drop", "table", "--permanent", "--node", survivor.url)
 
     def is_drained():
-        keys = set(pool.list_keys()) - abandoned_keys
-        other_keys = [key for key in keys if not CONTROL_KEY.fullmatch(key)]
+        other_keys = [key for key in pool.list_keys() if not CONTROL_KEY.fullmatch(key)]
         return len(other_keys) == 1 and run_json(cluster, "inspect", *other_keys)["kind"] == "seal"
 
     wait_until(is_drained)

@@ -230,6 +230,45 @@ TEST(ConditionVerifierTest, StopsTheProcessOnceOnlyVersionsAreIgnored) {
   EXPECT_THAT(world.pool.guard->status().message(), HasSubstr("the store is unsafe"));
 }
 
+TEST(ConditionVerifierTest, WritesThatTheStoreDoesNotExecuteAreNoRefusals) {
+  for (const FaultSettings& faults : {FaultSettings{.methods = {StoreMethod::kPut}, .throttle = 1},
+                                      FaultSettings{.error_before_apply = 1},
+                                      FaultSettings{.late_apply = 1, .late_apply_ms = 600'000}}) {
+    World world;
+    ConditionVerifier verifier(world.pool);
+    ASSERT_TRUE(world.runtime.Run(verifier.VerifyConditions(world.GetDeadline())).ok());
+    world.server.SetDefects({.ignores_conditions = true});
+    world.server.SetFaults({faults});
+    EXPECT_EQ(world.runtime.Run(verifier.VerifyConditions(world.GetDeadline())).code(),
+              StatusCode::kUnavailable);
+  }
+}
+
+TEST(ConditionVerifierTest, PassesOnlyACorrectStoreWhileMostWritesFail) {
+  for (const FaultSettings& faults :
+       {FaultSettings{.methods = {StoreMethod::kPut}, .throttle = 0.7},
+        FaultSettings{.drop_reply = 1}, FaultSettings{.error_after_apply = 1}}) {
+    for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+      const bool is_correct = seed % 2 == 0;
+      World world(seed, {.ignores_conditions = !is_correct});
+      ConditionVerifier verifier(world.pool);
+      world.server.SetFaults({faults});
+      EXPECT_EQ(world.runtime.Run(verifier.VerifyConditions(world.GetDeadline())).ok(), is_correct)
+          << seed;
+    }
+  }
+}
+
+TEST(ConditionVerifierTest, OnlyTheKeyOfTheGivenLogIsDeleted) {
+  World world;
+  ConditionVerifier verifier(world.pool, {}, [] { return LogId{7}; });
+  ASSERT_TRUE(world.runtime.Run(verifier.VerifyConditions(world.GetDeadline())).ok());
+  ASSERT_TRUE(world.runtime.Run(DeleteProbeKeys(world.pool, LogId{8})).ok());
+  EXPECT_EQ(world.server.objects().ListKeys().size(), 1);
+  ASSERT_TRUE(world.runtime.Run(DeleteProbeKeys(world.pool, LogId{7})).ok());
+  EXPECT_THAT(world.server.objects().ListKeys(), IsEmpty());
+}
+
 TEST(ConditionVerifierTest, DeletedKeyStopsNoProcess) {
   World world;
   ConditionVerifier verifier(world.pool);

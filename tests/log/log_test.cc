@@ -455,7 +455,7 @@ TEST_F(LogTest, KnownBugLostLastSegmentIsTakenForTheEnd) {
 }
 
 // Expected to fail: see journal/bugs/known_4_store_turns_unsafe.md.
-TEST_F(LogTest, KnownBugSealReplacesASegmentIfTheStoreTurnsUnsafeAfterItsCheck) {
+TEST_F(LogTest, SealKeepsAnEarlierSegmentIfTheStoreTurnsUnsafeAfterItsCheck) {
   OpenLog();
   CommitSegments(1);
   EXPECT_EQ(Refresh().end_position, 1);
@@ -463,6 +463,23 @@ TEST_F(LogTest, KnownBugSealReplacesASegmentIfTheStoreTurnsUnsafeAfterItsCheck) 
   const auto pass_check = [this](TimePoint) -> Task<Status> {
     server_.SetDefects({.ignores_conditions = true});
     co_return Status();
+  };
+  EXPECT_EQ((*second_.runtime.Run(tail_.Seal(GetDeadline(), pass_check)))->end_position, 2);
+}
+
+TEST_F(LogTest, KnownBugSealReplacesAConcurrentSegmentIfTheStoreTurnsUnsafeAfterItsCheck) {
+  OpenLog();
+  CommitSegments(1);
+  EXPECT_EQ(Refresh().end_position, 1);
+  // The writer commits after the sealer's read, and before its fence.
+  server_.SetFaults(
+      {{.key_prefix = GetHeadKey(kLog), .client = "second", .error_before_apply = 1}});
+  const auto pass_check = [this](TimePoint deadline) -> Task<Status> {
+    co_await Sleep(second_.runtime, 400ms);
+    const Status status = co_await writer_->WaitUntilEffective(Append(), deadline);
+    server_.SetFaults({});
+    server_.SetDefects({.ignores_conditions = true});
+    co_return status;
   };
   const uint64_t end_position =
       (*second_.runtime.Run(tail_.Seal(GetDeadline(), pass_check)))->end_position;

@@ -74,6 +74,16 @@ class ZonalTest : public testing::Test {
   sim::Cluster cluster_;
 };
 
+TEST_F(ZonalTest, NodeStopsOnceABucketIgnoresConditions) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  CutOff(0);
+  RunFor(3min);
+  EXPECT_TRUE(node.pool().guard->status().ok());
+  GetBucket(1).SetDefects({.ignores_conditions = true});
+  RunFor(3min);
+  EXPECT_THAT(node.pool().guard->status().message(), HasSubstr("accepted the write"));
+}
+
 TEST_F(ZonalTest, PublishesWithoutAWriteOrAReadOfTheStandardBucket) {
   sim::SimNode& node = cluster_.StartNode("first");
   EXPECT_THAT(Publish(node, "table", "a"), IsCommitted());
