@@ -18,11 +18,19 @@ was enough to show that. The only evidence that needs no clock is the closed con
 A copy that was sent in time can be delayed on its way to the leader. So the node aborts the operation in the background when its client leaves or
 gets 503 from the gateway. Waiting for the abort before the 503 would rarely help, because the leader has just failed to answer for 25 s.
 
-An operation with an id of the client is not aborted. The HTTP API promises its retry the first outcome. At the gateway, each abort would use one of the
-eight generations of the call.
+The HTTP API does not abort an operation with an id of the client, who can retry, wait or abort with that id.
+
+The gateway at first did not abort calls with an invocation id either, since each abort uses one of the call's eight generations. A fault run then showed such a call
+after a later write ([the bug](bugs/gateway_abandoned_call_with_id_replaces_later_write.md)). An S3 client cannot abort, so the gateway now does. A call whose
+eight generations were all aborted gets 503 and has no effect, which we prefer to an unprotected last generation. A try that cannot reach the leader uses no further generation.
+An unknown SDK that states `attempt=1` in every try has only one. Letting it pass all eight failed two tests, because a refusal must then abort all of them.
 
 **What remains.** A delayed copy can reach the leader before its abort, and the abort is lost if the node crashes, if it times out, or if 4,096 are
 pending. A node can also pause between its check and its send. `REACH_COPY_OVERTAKES_ABORT` in `model/abandoned_try.pml` shows the state. A proxy that keeps its connection open hides the departure altogether.
+
+**No complete fix exists.** Let the network, or a proxy, delay a request together with its FIN. The client times out and writes the key again. Then the request arrives
+before the FIN. The gateway receives the same bytes in the same order as if a live client with a slower clock had sent the request after that write, and it must execute that one.
+The later write does not name the abandoned call, so it cannot fence it. A client that needs the order uses `If-Match`.
 
 ## Clients that close only their own side
 

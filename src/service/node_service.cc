@@ -110,12 +110,12 @@ Task<Result<Outcome>> NodeService::CommitForCaller(Transaction transaction, Call
     co_return co_await Commit(std::move(transaction));
   }
   DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
-  // A given id is also that of the caller's retry, which an abort would refuse.
-  const bool has_generated_id = !transaction.operation_id;
   Result<Outcome> outcome = co_await Race(runtime(), core_.Commit(std::move(transaction), caller),
                                           FailAtDeparture(*caller));
   const std::optional<SentOperation> sent = caller->TakeSentOperation();
-  if (!sent || !has_generated_id || (outcome.ok() && outcome->kind != OutcomeKind::kUnresolved)) {
+  // The abort of a reused id would refuse the other operation.
+  if (!sent || outcome.code() == StatusCode::kOperationIdReused ||
+      (outcome.ok() && outcome->kind != OutcomeKind::kUnresolved)) {
     co_return outcome;
   }
   const bool is_abandoned = policy == UnresolvedPolicy::kAbort || !co_await caller->IsWaiting();

@@ -23,7 +23,7 @@ namespace deed {
 
 class Caller;
 
-// What happens to an operation with a generated id whose caller receives kUnresolved.
+// What happens to an operation whose caller receives kUnresolved.
 enum class UnresolvedPolicy : uint8_t {
   kKeep,  // The caller can retry, wait or abort with the id.
   kAbort,
@@ -71,7 +71,8 @@ class NodeService {
   Task<Result<std::chrono::milliseconds>> WaitForUploads(const Transaction& transaction);
   Task<Result<Outcome>> Commit(Transaction transaction);
   // S92. Sends the operation only while `caller` waits, and fails with kUnavailable when it leaves.
-  // If the id is generated, the operation is then aborted in the background. `caller` may be null.
+  // The operation is then aborted in the background, so a retry needs another id. `caller` may be
+  // null.
   Task<Result<Outcome>> CommitForCaller(Transaction transaction, Caller* caller,
                                         UnresolvedPolicy policy);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);

@@ -34,6 +34,7 @@ class AbandonedTryTest : public testing::Test {
                         .key = "key",
                         .content = std::string(kTryBytes, 'x'),
                         .caller = std::move(caller)};
+    write.invocation = invocation_;
     auto result =
         SpawnFuture(gateway_.node().tasks(), gateway_.WriteObject(std::move(write), timeout));
     cluster_.scheduler().RunFor(20ms);
@@ -57,7 +58,14 @@ class AbandonedTryTest : public testing::Test {
     EXPECT_EQ(leader_.node().Run(leader_.node().Fetch({"bucket", "key"}))->at("data"), "later");
   }
 
+  void SetInvocation(uint32_t try_number) {
+    invocation_ = Invocation{.key = "call",
+                             .signing_time_ms = cluster_.runtime().GetWallTimeMs(),
+                             .try_number = try_number};
+  }
+
   static constexpr size_t kTryBytes = 2000;
+  std::optional<Invocation> invocation_;
   sim::Cluster cluster_;
   sim::SimGateway leader_{cluster_.StartNode("leader")};
   sim::SimGateway gateway_{cluster_.StartNode("gateway")};
@@ -75,6 +83,34 @@ TEST_F(AbandonedTryTest, ASentOperationIsAbortedWhenItsClientGets503) {
   const auto result = StartDelayedTry(std::make_shared<sim::SimCaller>(), 10ms);
   PutObject(leader_, "later");
   ExpectLaterWriteToSurvive(result);
+}
+
+TEST_F(AbandonedTryTest, ATryWithAnInvocationIdIsAbortedWhenItsClientLeaves) {
+  SetInvocation(1);
+  const auto caller = std::make_shared<sim::SimCaller>();
+  const auto result = StartDelayedTry(caller, 20min);
+  caller->Disconnect();
+  PutObject(leader_, "later");
+  ExpectLaterWriteToSurvive(result);
+}
+
+TEST_F(AbandonedTryTest, ATryWithAnInvocationIdIsAbortedWhenItsClientGets503) {
+  SetInvocation(1);
+  const auto result = StartDelayedTry(std::make_shared<sim::SimCaller>(), 10ms);
+  PutObject(leader_, "later");
+  ExpectLaterWriteToSurvive(result);
+}
+
+TEST_F(AbandonedTryTest, TheRetryOfAnAbortedTryCommits) {
+  SetInvocation(1);
+  StartDelayedTry(std::make_shared<sim::SimCaller>(), 10ms);
+  cluster_.scheduler().RunFor(1s);
+  ASSERT_EQ(gateway_.node().runtime().counters().GetAll().at("node.operations_abandoned"), 1);
+  SetInvocation(2);
+  const auto retry = StartTry(std::make_shared<sim::SimCaller>(), 1min);
+  cluster_.scheduler().RunFor(1s);
+  ASSERT_TRUE(retry.IsReady() && retry.Get().ok());
+  EXPECT_EQ(retry.Get()->kind, OutcomeKind::kCommitted);
 }
 
 TEST_F(AbandonedTryTest, AnOperationIsNotSentAgainAfterItsClientHasLeft) {
