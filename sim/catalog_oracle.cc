@@ -26,15 +26,16 @@ bool HasSeveralHomes(const NamespaceModel& shard, std::string_view operation_id)
 // A deferred drop removes its parts at once, but their purge releases their references (S37).
 void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
   NamespaceModel& model = shards_[change.namespace_name()];
+  runs_.ObserveChange(change);
   if (change.is_purge()) {
     for (const pb::Part& part : change.removed()) {
       const auto node = model.dropped_parts.extract(part.name());
       reporter_.Check(node && node.mapped().SerializeAsString() == part.SerializeAsString(),
                       "S37: a record purges {}/{}, which is not dropped", change.namespace_name(),
                       part.name());
-      AddReferences(part, -1);
+      AddReferences(change, part, -1);
     }
-    views_.CheckShard(change.namespace_name(), model);
+    CheckViews(change);
     return;
   }
   if (!change.has_drop_list() || change.last_index() == 0) {
@@ -45,7 +46,7 @@ void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) 
   for (const auto& [name, part] : model.parts) {
     if (!IsInternalName(name) && name.starts_with(change.drop_list().drops().rbegin()->prefix())) {
       *listed.add_removed() = model.dropped_parts[name] = part;
-      AddReferences(part, 1);
+      AddReferences(change, part, 1);
     }
   }
   ApplyListedChange(listed, slot);
@@ -70,7 +71,7 @@ void CatalogOracle::ApplyListedChange(const pb::Change& change, const pb::Slot& 
   ApplyToShard(change, slot);
   feed_.ApplyShardChange(change);
   pool_views_.ApplyShardChange(change);
-  views_.CheckShard(change.namespace_name(), shards_[change.namespace_name()]);
+  CheckViews(change);
   // S45: an abort leaves a refusal in each home, also if another one has executed the operation.
   // S48: a claim is no outcome either.
   if (change.receipt().refusal() == pb::Receipt::ABORTED &&
@@ -142,6 +143,14 @@ void CatalogOracle::ApplyToShard(const pb::Change& change, const pb::Slot& slot)
     AddPart(part, change, model);
   }
   EditReceiptRuns(change, model);
+  for (const pb::CatalogRun& run : change.catalog_edit().removed_runs()) {
+    AddRunReferences(run, -1);
+  }
+  for (const pb::CatalogRun& run : change.catalog_edit().added_runs()) {
+    reporter_.Trace("    catalog run of {} in tier {} from {} to {}", change.namespace_name(),
+                    run.tier(), run.first_name(), run.last_name());
+    AddRunReferences(run, 1);
+  }
   if (change.has_horizon()) {
     reporter_.Check(change.horizon().horizon_ms() >= model.horizon_ms,
                     "S14: the horizon of {} fell", change.namespace_name());
@@ -173,7 +182,7 @@ void CatalogOracle::RemovePart(const pb::Part& part, const pb::Change& change,
   if (reporter_.Check(node && node.mapped().SerializeAsString() == part.SerializeAsString(),
                       "S23: a record removes {}/{} {}, which differs from the bound part",
                       change.namespace_name(), part.name(), version)) {
-    AddReferences(part, -1);
+    AddReferences(change, part, -1);
   }
   model.part_end_times_ns[part.SerializeAsString()] = reporter_.TakeTimestamp();
   if (!change.is_relocation()) {
@@ -199,7 +208,7 @@ void CatalogOracle::AddPart(const pb::Part& part, const pb::Change& change, Name
     model.version_indexes.insert(part.version().index());
   }
   model.part_end_times_ns[part.SerializeAsString()] = std::numeric_limits<int64_t>::max();
-  AddReferences(part, 1);
+  AddReferences(change, part, 1);
 }
 
 void CatalogOracle::AddReceipt(const pb::Change& change, const pb::Slot& slot,
@@ -232,7 +241,24 @@ void CatalogOracle::EditReceiptRuns(const pb::Change& change, NamespaceModel& mo
   }
 }
 
-void CatalogOracle::AddReferences(const pb::Part& part, int64_t count) {
+// The parts of a view may have moved to any shard of its namespace (S117).
+void CatalogOracle::CheckViews(const pb::Change& change) {
+  for (const std::string& name :
+       ListShards(std::string(GetNamespaceOfShard(change.namespace_name())))) {
+    if (name == change.namespace_name() || !shards_[name].moved_versions.empty()) {
+      views_.CheckShard(name, shards_[name]);
+    }
+  }
+}
+
+void CatalogOracle::AddRunReferences(const pb::CatalogRun& run, int64_t count) {
+  for (const pb::Span& copy : run.copies()) {
+    reference_counts_[copy.object_id()] += count;
+  }
+}
+
+void CatalogOracle::AddReferences(const pb::Change& change, const pb::Part& part, int64_t count) {
+  views_.CountReference(change.namespace_name(), part, count);
   for (const pb::Span& span : part.content().spans()) {
     reference_counts_[span.object_id()] += count;
   }

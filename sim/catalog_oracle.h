@@ -18,6 +18,7 @@
 #include "sim/intent_oracle.h"
 #include "sim/pool_view_oracle.h"
 #include "sim/reporter.h"
+#include "sim/run_oracle.h"
 #include "sim/transaction_oracle.h"
 #include "sim/view_oracle.h"
 
@@ -64,13 +65,16 @@ class CatalogOracle {
   void AddPart(const pb::Part& part, const pb::Change& change, NamespaceModel& model);
   void AddReceipt(const pb::Change& change, const pb::Slot& slot, NamespaceModel& model);
   void EditReceiptRuns(const pb::Change& change, NamespaceModel& model);
-  void AddReferences(const pb::Part& part, int64_t count);
+  void AddReferences(const pb::Change& change, const pb::Part& part, int64_t count);
+  void AddRunReferences(const pb::CatalogRun& run, int64_t count);
+  void CheckViews(const pb::Change& change);
 
   Reporter& reporter_;
   TransactionOracle transactions_{reporter_};
   ModelMap namespaces_;
   ModelMap shards_;
   IntentOracle intents_{reporter_, shards_};
+  RunOracle runs_{reporter_, shards_};
   FeedOracle feed_;
   ViewOracle views_{reporter_};
   PoolViewOracle pool_views_{reporter_};

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "catalog/internal_parts.h"
 #include "catalog/version.h"
 #include "runtime/combinators.h"
 
@@ -10,6 +11,24 @@ namespace {
 
 // Finding a receipt in a block decompresses a part of it.
 constexpr double kMeanCheckedReceiptCount = 100;
+
+bool HasExpectedUsage(const PartTable& table, const std::vector<PartPointer>& parts) {
+  PartUsage expected;
+  for (const PartPointer& part : parts) {
+    expected.bound_count += IsInternalName(part->name()) ? 0 : 1;
+    expected.retained_count += IsRetainedName(part->name()) ? 1 : 0;
+    expected.content_bytes += IsFlushableName(part->name()) ? part->GetFields().content.size : 0;
+  }
+  const bool is_estimate =
+      table.has_drops() ||
+      std::ranges::any_of(table.runs().GetRuns(), [](const CatalogRunPointer& run) {
+        return run->inheritance().is_narrowed();
+      });
+  const PartUsage usage = table.GetUsage();
+  return usage.retained_count == expected.retained_count &&
+         (is_estimate || (usage.bound_count == expected.bound_count &&
+                          usage.content_bytes == expected.content_bytes));
+}
 
 }  // namespace
 
@@ -45,7 +64,14 @@ Task<> LoadCheck::CheckNamespace(std::string namespace_name, Duration timeout) {
   context_.reporter.Check(state.last_index() >= min_index,
                           "S12: a load of {} has version index {}; expected at least {}",
                           namespace_name, state.last_index(), min_index);
-  CheckParts(namespace_name, state, {start_ns, context_.reporter.TakeTimestamp()});
+  const Status parts_status =
+      co_await CheckParts(namespace_name, state, {start_ns, context_.reporter.TakeTimestamp()},
+                          context_.GetTime() + timeout);
+  // A run may be collected after the load. StoreOracle checks each deletion.
+  context_.reporter.Check(parts_status.ok() || IsTransient(parts_status.code()) ||
+                              parts_status.code() == StatusCode::kMissingObject,
+                          "S113: a catalog run of {} is unreadable: {}", namespace_name,
+                          parts_status.message());
   for (const ReceiptRunPointer& run : state.receipts().runs().entries()) {
     const auto entry = model.receipt_run_end_times_ns.find(run->SerializeAsString());
     context_.reporter.Check(
@@ -62,11 +88,18 @@ Task<> LoadCheck::CheckNamespace(std::string namespace_name, Duration timeout) {
                           status.message());
 }
 
-void LoadCheck::CheckParts(const std::string& namespace_name, const NamespaceState& state,
-                           history::Interval interval) {
+Task<Status> LoadCheck::CheckParts(const std::string& namespace_name, const NamespaceState& state,
+                                   history::Interval interval, TimePoint deadline) {
+  const PartTable& table = state.part_table();
+  DEED_CO_ASSIGN_OR_RETURN(
+      const std::vector<PartPointer> parts,
+      co_await catalog_.ReadParts(table, {.includes_internal = true}, deadline));
+  context_.reporter.Check(HasExpectedUsage(table, parts),
+                          "S113: the totals of {} differ from its parts", namespace_name);
   const auto& end_times_ns = context_.catalog.GetShard(namespace_name).part_end_times_ns;
   VersionMap versions;
-  for (const auto& [name, part] : state.parts()) {
+  for (const PartPointer& part : parts) {
+    const std::string_view name = part->name();
     versions.emplace(name, FormatVersion(part->version()));
     const auto entry = end_times_ns.find(part->Decode().SerializeAsString());
     context_.reporter.Check(entry != end_times_ns.end() && entry->second > interval.start_ns,
@@ -78,6 +111,7 @@ void LoadCheck::CheckParts(const std::string& namespace_name, const NamespaceSta
                        [&](const VersionMap& other) { return other == versions; }),
       "S8: {} loaded a state that {} had at no time during the load", node_.address(),
       namespace_name);
+  co_return Status();
 }
 
 Task<Status> LoadCheck::CheckReceipt(const std::string& namespace_name, const NamespaceState& state,
@@ -88,6 +122,10 @@ Task<Status> LoadCheck::CheckReceipt(const std::string& namespace_name, const Na
   std::optional<pb::Reply> reply = search.FindOutcome(state);
   for (; !reply; reply = search.FindOutcome(state)) {
     DEED_CO_RETURN_IF_ERROR(co_await receipts_.ReadPendingRuns(search, deadline));
+    if (const Status status = co_await catalog_.ReadMissingBlocks(search.blocks(), deadline);
+        !status.ok()) {
+      co_return status.code() == StatusCode::kMissingObject ? Status() : status;
+    }
   }
   const pb::Receipt& expected =
       context_.catalog.GetShard(namespace_name).receipts.at(GetCanonicalId(id));

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "replica/catalog_reader.h"
 #include "replica/receipt_reader.h"
 #include "replica/replica_loader.h"
 #include "sim/context.h"
@@ -22,8 +23,8 @@ class LoadCheck {
   Task<> CheckNamespace(std::string namespace_name, Duration timeout);
 
  private:
-  void CheckParts(const std::string& namespace_name, const NamespaceState& state,
-                  history::Interval interval);
+  Task<Status> CheckParts(const std::string& namespace_name, const NamespaceState& state,
+                          history::Interval interval, TimePoint deadline);
   Task<Status> CheckReceipt(const std::string& namespace_name, const NamespaceState& state,
                             OperationId id, TimePoint deadline);
 
@@ -31,6 +32,7 @@ class LoadCheck {
   SimNode& node_;
   LogTailCache tails_{node_.pool()};
   ReceiptReader receipts_{node_.pool(), size_t{1} << 20};
+  CatalogReader catalog_{node_.pool(), /*cache_bytes=*/0};
   std::map<std::string, std::unique_ptr<ReplicaLoader>> loaders_;
 };
 

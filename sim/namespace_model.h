@@ -33,6 +33,7 @@ struct NamespaceModel {
   std::map<std::string, int64_t> part_end_times_ns;
   std::map<std::string, int64_t> receipt_run_end_times_ns;
   std::map<std::string, pb::Part> dropped_parts;  // Not yet purged.
+  std::set<std::string> moved_versions;           // Those that have left the shard in a run.
 
   // Only for a namespace. By version: the wall clock of the leader that appended its removal, and
   // of those that moved it to another shard.

@@ -369,6 +369,25 @@ void AddViews(RandomSource& random, Settings& settings) {
   }
 }
 
+// Erasure and the repacker do not handle stored parts yet.
+constexpr double kFlushProbability = 0;
+
+// Makes each leader flush after a few parts.
+void AddCatalogRuns(RandomSource& random, Settings& settings) {
+  for (NodeConfig& node : settings.nodes) {
+    CatalogTuning& catalog = node.tuning.leader.catalog;
+    catalog.flush_bytes = random.DrawSize(1, 4096);
+    VarySize(random, catalog.max_resident_bytes, 256, 8192);
+    VarySize(random, catalog.max_flush_bytes, 512, 8192);
+    VarySize(random, catalog.cache_bytes, 1, 65'536);
+    VarySize(random, catalog.runs.block_bytes, 1, 2048);
+    VarySize(random, catalog.runs.run_bytes, 256, 4096);
+    VarySize(random, catalog.runs.filter_bits_per_key, 1, 10);
+    catalog.compaction = {.merge_width = random.DrawSize(2, 8),
+                          .min_class_bytes = random.DrawSize(64, 4096)};
+  }
+}
+
 }  // namespace
 
 Settings DrawSettings(RandomSource& random) {
@@ -410,6 +429,9 @@ Settings DrawSettings(RandomSource& random) {
   }
   if (random.DrawBool(0.3)) {
     AddViews(random, settings);
+  }
+  if (kFlushProbability > 0 && random.DrawBool(kFlushProbability)) {
+    AddCatalogRuns(random, settings);
   }
   return settings;
 }

@@ -134,6 +134,14 @@ void StoreOracle::ApplySegment(const pb::Segment& segment) {
                       change.namespace_name(), object.ToKey());
       markers_.ObserveReference(object, segment.slot());
     }
+    for (const pb::CatalogRun& run : change.catalog_edit().added_runs()) {
+      for (const pb::Span& copy : run.copies()) {
+        const ObjectId object = ObjectId::Decode(copy.object_id()).value();
+        reporter_.Check(IsIntact(object), "S113: the parts of {} move to {}, which is missing",
+                        change.namespace_name(), object.ToKey());
+        markers_.ObserveReference(object, segment.slot());
+      }
+    }
     catalog_.ApplyChange(change, segment.slot());
   }
 }

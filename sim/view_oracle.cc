@@ -39,6 +39,14 @@ std::set<std::string> GetReferencedVersions(const NamespaceModel& shard) {
   return versions;
 }
 
+void ViewOracle::CountReference(const std::string& shard_name, const pb::Part& part,
+                                int64_t count) {
+  if (IsFlushableName(part.name())) {
+    reference_counts_[{std::string(GetNamespaceOfShard(shard_name)),
+                       FormatVersion(part.version())}] += count;
+  }
+}
+
 void ViewOracle::CheckShard(const std::string& shard_name, const NamespaceModel& shard) {
   std::map<std::string, VersionMap>& views = contents_[shard_name];
   std::erase_if(views, [&](const auto& entry) { return !shard.parts.contains(entry.first); });
@@ -57,7 +65,10 @@ void ViewOracle::CheckShard(const std::string& shard_name, const NamespaceModel&
   }
   const std::set<std::string> referenced = GetReferencedVersions(shard);
   for (const auto& [name, version] : views | std::views::values | std::views::join) {
-    reporter_.Check(referenced.contains(version),
+    const bool is_referenced_elsewhere =
+        shard.moved_versions.contains(version) &&
+        reference_counts_[{std::string(GetNamespaceOfShard(shard_name)), version}] > 0;
+    reporter_.Check(referenced.contains(version) || is_referenced_elsewhere,
                     "promise 4: a view of {} contains version {} of {}, which has no reference",
                     FormatShardName(shard_name), version, name);
   }

@@ -18,8 +18,13 @@ class ViewOracle {
   // after each change.
   void CheckShard(const std::string& shard_name, const NamespaceModel& shard);
 
+  // `count` is 1 for a part that a record adds, and -1 for one that it removes.
+  void CountReference(const std::string& shard_name, const pb::Part& part, int64_t count);
+
  private:
   Reporter& reporter_;
+  // By namespace and version, in all shards.
+  std::map<std::pair<std::string, std::string>, int64_t> reference_counts_;
   // The contents of each view, by the names of its shard and of its internal part.
   std::map<std::string, std::map<std::string, VersionMap>> contents_;
 };

@@ -5,6 +5,8 @@
 #include "base/errors.h"
 #include "catalog/drop_history.h"
 #include "catalog/internal_parts.h"
+#include "catalog/part_cursor.h"
+#include "catalog/purge_plan.h"
 #include "format/shard_name.h"
 
 namespace deed {
@@ -16,13 +18,11 @@ constexpr size_t kMaxPartBytesPerChange = size_t{2} << 20;
 
 std::vector<PartPointer> Draft::GetParts(std::string_view prefix, size_t max_count) const {
   std::vector<PartPointer> parts;
-  for (auto part = view_.parts.map().lower_bound(GetFirstVisibleName(prefix));
-       part != view_.parts.map().end() && part->second->name().starts_with(prefix) &&
-       parts.size() <= max_count;
-       ++part) {
-    if (const auto entry = entries_.find(part->second->name());
+  PartCursor cursor(view_.parts, {.prefix = std::string(prefix)}, blocks_);
+  for (PartPointer part; parts.size() <= max_count && (part = cursor.Next()) != nullptr;) {
+    if (const auto entry = entries_.find(part->name());
         entry == entries_.end() || !entry->second.is_edited) {
-      parts.push_back(part->second);
+      parts.push_back(std::move(part));
     }
   }
   for (auto entry = entries_.lower_bound(prefix);
@@ -95,10 +95,7 @@ void Draft::MoveChangesTo(std::vector<Change>& changes, uint64_t time_ms, int ma
   }
   if (dropped_prefix_) {
     DEED_CHECK(entries_.empty());
-    pb::DropList& list = *changes.back().header.mutable_drop_list() = view_.parts.drop_list();
-    pb::DropList::Drop& drop = *list.add_drops();
-    drop.set_prefix(*dropped_prefix_);
-    drop.set_position(last_index_);
+    AddDeferredDrop(view_.parts, *dropped_prefix_, changes.back().header);
   }
   int part_count = 0;
   size_t part_bytes = 0;
@@ -134,7 +131,7 @@ void Draft::AppendPurges(std::vector<Change>& changes, uint64_t time_ms, int max
   uint64_t position = 0;
   size_t part_bytes = 0;
   for (const auto& [name, entry] : entries_) {
-    PartPointer part = entry.current == nullptr ? nullptr : view_.parts.FindDropped(name);
+    PartPointer part = entry.current == nullptr ? nullptr : view_.parts.FindDropped(name, blocks_);
     if (part == nullptr) {
       continue;
     }
@@ -154,7 +151,7 @@ void Draft::AppendPurges(std::vector<Change>& changes, uint64_t time_ms, int max
 Draft::Entry& Draft::GetEntry(std::string_view name) {
   auto entry = entries_.lower_bound(name);
   if (entry == entries_.end() || entry->first != name) {
-    const PartPointer part = view_.parts.Find(name);
+    const PartPointer part = view_.parts.Find(name, blocks_);
     entry = entries_.emplace_hint(entry, name, Entry{part, part});
   }
   return entry->second;

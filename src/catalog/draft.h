@@ -28,8 +28,8 @@ struct NamespaceView {
 // A namespace with the mutations of one transaction laid over it.
 class Draft {
  public:
-  Draft(std::string_view name, const NamespaceView& view)
-      : name_(name), view_(view), last_index_(view.last_index) {}
+  Draft(std::string_view name, const NamespaceView& view, BlockSet& blocks)
+      : name_(name), view_(view), blocks_(blocks), last_index_(view.last_index) {}
 
   // Returns null for an absent name.
   PartPointer FindPart(std::string_view name) { return GetEntry(name).current; }
@@ -74,6 +74,7 @@ class Draft {
 
   std::string_view name_;
   const NamespaceView& view_;
+  BlockSet& blocks_;
   uint64_t last_index_;
   bool is_changed_ = false;
   std::optional<std::string> dropped_prefix_;

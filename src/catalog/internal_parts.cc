@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/part_table.h"
 #include "catalog/view_parts.h"
 #include "format/shard_name.h"
 #include "format/shards.pb.h"
@@ -29,8 +30,13 @@ bool IsValidMap(const pb::ShardMap& map) {
   });
 }
 
+bool IsValidRunSet(const pb::RunSet& runs) {
+  return PartTable().LoadRuns(runs.runs(), runs.shadows()).ok();
+}
+
 bool IsValidIntent(const pb::Intent& intent) {
-  return IsValidMap(intent.map()) && intent.version_count() <= kMaxVersionCount &&
+  return IsValidRunSet(intent.inherited()) && IsValidMap(intent.map()) &&
+         intent.version_count() <= kMaxVersionCount &&
          std::max(intent.min_index(), intent.min_root_index()) <= kMaxIndex &&
          intent.first_version().index() > 0 &&
          std::ranges::none_of(intent.removed().names(), IsInternalName) &&
@@ -47,8 +53,12 @@ uint64_t ParseTryId(std::string_view part_name) {
   return ParseBigEndian(DecodeHex(part_name.substr(kIntentPrefix.size(), 16)).value_or(""));
 }
 
-PartPointer CreateControlPart(std::string_view name, const google::protobuf::MessageLite& message) {
+PartPointer CreateControlPart(std::string_view name, const google::protobuf::MessageLite& message,
+                              const pb::RunSet& runs) {
   pb::Part part;
+  for (const pb::CatalogRun& run : runs.runs()) {
+    part.mutable_content()->mutable_spans()->MergeFrom(run.copies());
+  }
   part.set_name(std::string(name));
   part.add_attributes()->set_value(message.SerializeAsString());
   return SerializePart(part);
@@ -70,6 +80,9 @@ Status ValidateControlPart(const SerializedPart& part) {
     pb::View view;
     is_valid = TryParse(part, view) && name == GetViewPartName(view) &&
                view.lease_ms() <= kMaxLeaseMs && view.time_ms() <= kMaxIndex;
+  } else if (name.starts_with(kFormerRunsPrefix)) {
+    pb::FormerRuns former;
+    is_valid = TryParse(part, former) && IsValidRunSet(former.run_set());
   } else if (name.starts_with(kDecisionPrefix)) {
     pb::Decision decision;
     is_valid =

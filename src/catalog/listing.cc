@@ -10,6 +10,7 @@
 #include "catalog/internal_parts.h"
 #include "catalog/position_cursor.h"
 #include "catalog/queries.h"
+#include "catalog/run_inheritance.h"
 #include "catalog/view_parts.h"
 #include "deed/limits.h"
 
@@ -17,9 +18,6 @@ namespace deed {
 namespace {
 
 using List = pb::Request::List;
-
-// Names are UTF-8, which has no such byte.
-constexpr char kMaxByte = '\xff';
 
 void CopyWithoutLocations(const PartFields& part, bool includes_attributes, pb::Part& copy) {
   if (includes_attributes) {  // They are serialized as fields of a Part.
@@ -53,10 +51,14 @@ size_t CountEntries(const pb::Reply& page) {
 
 // Adds the parts of `table` that were bound at `max_index` to `reply`. Returns a bound on the names
 // that it covers.
-std::string ScanBoundParts(const PartTable& table, const List& list, uint64_t max_index,
-                           bool has_view, pb::Reply& reply) {
+std::string ScanBoundParts(const PartTable& table, const FormerTables& former, const List& list,
+                           uint64_t max_index, bool has_view, BlockSet& blocks, pb::Reply& reply) {
   const std::string& start = std::max(list.start_after(), list.scan_after());
-  PositionCursor cursor(table, max_index, /*includes_retained=*/has_view);
+  PositionCursor cursor(
+      table, former.tables,
+      {list.prefix(), max_index, list.has_max_time_ms() ? list.max_time_ms() : UINT64_MAX,
+       /*includes_retained=*/has_view},
+      blocks);
   const std::string_view first_name =
       std::max<std::string_view>(list.prefix(), GetFirstVisibleName(""));
   start < first_name ? cursor.SeekTo(first_name) : cursor.SeekAfter(start);
@@ -78,13 +80,13 @@ std::string ScanBoundParts(const PartTable& table, const List& list, uint64_t ma
       if (*prefix > list.start_after()) {
         reply.add_common_prefixes(std::string(*prefix));
       }
-      cursor.SeekTo(std::string(*prefix) + kMaxByte);
+      cursor.SeekTo(std::string(*prefix) + kMaxNameByte);
     } else {
       CopyWithoutLocations(part, list.includes_attributes(), *reply.add_parts());
       attribute_bytes += list.includes_attributes() ? part.attributes.size() : 0;
     }
   }
-  return list.prefix() + kMaxByte;
+  return list.prefix() + kMaxNameByte;
 }
 
 bool MayHoldListedPart(const pb::ReplacedVersions& versions, const List& list,
@@ -119,25 +121,29 @@ std::string GetPrecedingName(std::string name) {
     name.pop_back();
   } else if (!name.empty()) {
     name.back() = static_cast<char>(static_cast<uint8_t>(name.back()) - 1);
-    name += kMaxByte;
+    name += kMaxNameByte;
   }
   return name;
 }
 
-pb::Reply AnswerList(const NamespaceState& state, const List& list, const HistoryBounds& bounds) {
+pb::Reply AnswerList(const NamespaceState& state, const List& list, const HistoryBounds& bounds,
+                     BlockSet& blocks) {
   const uint64_t index = list.has_position() ? list.position().index() : state.last_index();
+  const FormerTables former =
+      list.has_position() ? LoadFormerTables(state.part_table(), index) : FormerTables();
   if (list.has_position() && !list.has_max_time_ms() &&
       HasViewAt(state.part_table(), list.position(), list.prefix())) {
     pb::Reply reply = MakeReply(pb::Reply::OK);  // S65: it needs no history.
     *reply.mutable_listing()->mutable_position() = list.position();
     reply.mutable_listing()->set_is_from_view(true);
-    ScanBoundParts(state.part_table(), list, index, /*has_view=*/true, reply);
+    ScanBoundParts(state.part_table(), former, list, index, /*has_view=*/true, blocks, reply);
     return reply;
   }
   // S69: no transaction up to this position is omitted.
   const std::optional<uint64_t> base_index =
       list.has_max_time_ms() ? state.timeline().FindIndex(list.max_time_ms()) : index;
-  if (!base_index || std::min(*base_index, index) < state.lineage().min_index()) {
+  if (!base_index || former.has_expired ||
+      std::min(*base_index, index) < state.lineage().min_index()) {
     return MakeExpiredReply("is no longer retained");
   }
   pb::Reply reply = MakeReply(pb::Reply::OK);
@@ -148,7 +154,7 @@ pb::Reply AnswerList(const NamespaceState& state, const List& list, const Histor
     return MakeExpiredReply("is from a copy of the pool, or from before a restore");
   }
   const std::string end_name =
-      ScanBoundParts(state.part_table(), list, index, /*has_view=*/false, reply);
+      ScanBoundParts(state.part_table(), former, list, index, /*has_view=*/false, blocks, reply);
   DEED_CHECK(CountEntries(reply) <= list.limit());
 
   bool is_expired = false;

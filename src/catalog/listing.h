@@ -25,7 +25,7 @@ struct HistoryBounds {
 
 // Returns the bound parts of the page, and the segments that may hold its removed parts.
 pb::Reply AnswerList(const NamespaceState& state, const pb::Request::List& list,
-                     const HistoryBounds& bounds);
+                     const HistoryBounds& bounds, BlockSet& blocks);
 
 // Returns nullopt if `name`, which starts with the prefix, is listed as a part.
 std::optional<std::string_view> FindCommonPrefix(std::string_view name,

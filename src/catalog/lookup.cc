@@ -41,7 +41,7 @@ std::optional<std::vector<std::string>> GetResolvedNames(const pb::Request& requ
 }
 
 pb::Reply AnswerLookup(const NamespaceState& state, const ShardControl& control,
-                       const pb::LookupRequest& lookup) {
+                       const pb::LookupRequest& lookup, BlockSet& blocks) {
   if (lookup.entries_size() > kMaxLookupNameCount) {
     return MakeErrorReply(MakeError(StatusCode::kTooLarge,
                                     "the lookup has {} names; the limit is {}",
@@ -59,7 +59,7 @@ pb::Reply AnswerLookup(const NamespaceState& state, const ShardControl& control,
       }
       continue;
     }
-    const PartPointer part = state.FindPart(entry.name());
+    const PartPointer part = state.FindPart(entry.name(), blocks);
     if (part == nullptr) {
       result.set_kind(pb::LookupResult::ABSENT);
     } else if (IsKnown(*part, entry)) {

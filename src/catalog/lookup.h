@@ -20,6 +20,6 @@ std::optional<std::vector<std::string>> GetResolvedNames(const pb::Request& requ
 
 // Returns one result for each entry. `control` is that of `state`.
 pb::Reply AnswerLookup(const NamespaceState& state, const ShardControl& control,
-                       const pb::LookupRequest& lookup);
+                       const pb::LookupRequest& lookup, BlockSet& blocks);
 
 }  // namespace deed

@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "catalog/internal_parts.h"
+#include "catalog/stored_cursor.h"
 #include "catalog/version.h"
 
 namespace deed {
@@ -23,7 +24,8 @@ Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot,
                              std::vector<std::string>* unbound_names) {
   Removals removals;
   for (const pb::Part& part : change.removed()) {
-    DEED_RETURN_IF_ERROR(RemovePart(part.name(), part.version(), removals, unbound_names));
+    DEED_RETURN_IF_ERROR(
+        RemovePart(part.name(), part.version(), Shadow::Describe(part), removals, unbound_names));
   }
   ExtendHistory(removals, change, slot);
   for (const pb::Part& part : change.added()) {
@@ -35,7 +37,8 @@ Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot,
 Status NamespaceState::Apply(const Change& change, const pb::Slot& slot) {
   Removals removals;
   for (const PartPointer& part : change.removed) {
-    DEED_RETURN_IF_ERROR(RemovePart(part->name(), part->version(), removals, nullptr));
+    DEED_RETURN_IF_ERROR(
+        RemovePart(part->name(), part->version(), Shadow::Describe(*part), removals, nullptr));
   }
   ExtendHistory(removals, change.header, slot);
   for (const PartPointer& part : change.added) {
@@ -54,8 +57,12 @@ Status NamespaceState::LoadPiece(DecodedPiece decoded) {
   if (piece.has_horizon()) {
     SetHorizon(piece.horizon());
   }
-  for (const std::string& name : piece.removed_names()) {
-    UnbindPart(name);
+  DEED_RETURN_IF_ERROR(parts_.LoadRuns(piece.catalog_runs(), piece.shadows()));
+  for (int index = 0; index < piece.removed_names_size(); ++index) {
+    const std::string& name = piece.removed_names(index);
+    if (UnbindPart(name) == nullptr && index < piece.removed_parts_size()) {
+      parts_.AddShadow(name, Shadow::Decode(piece.removed_parts(index)));
+    }
   }
   for (PartPointer& part : decoded.parts) {
     DEED_RETURN_IF_ERROR(BindPart(std::move(part)));
@@ -88,9 +95,10 @@ Status NamespaceState::LoadPiece(DecodedPiece decoded) {
 }
 
 void NamespaceState::AdoptParts(NamespaceState base, const std::set<std::string>& changed_names) {
+  BlockSet blocks;  // A partial state has no runs.
   for (const std::string& name : changed_names) {
     base.UnbindPart(name);
-    if (PartPointer part = parts_.FindBoundOrDropped(name)) {
+    if (PartPointer part = parts_.FindBoundOrDropped(name, blocks)) {
       DEED_CHECK(base.BindPart(std::move(part)).ok());
     }
   }
@@ -108,6 +116,10 @@ NamespaceSnapshot NamespaceState::TakeSnapshot() const {
 }
 
 NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
+  std::vector<pb::Shadow> shadows;
+  for (const auto& [name, shadow] : parts_.shadows()) {
+    shadows.push_back(shadow.Encode(name));
+  }
   return {.last_index = last_index_,
           .horizon = horizon_,
           .receipts = receipts_.TakeSnapshot(),
@@ -117,7 +129,9 @@ NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
           .timeline = timeline_.message(),
           .drop_list = parts_.has_drops() ? std::optional(parts_.drop_list()) : std::nullopt,
           .isolated_index = isolated_index_,
-          .partner_links = partners_.GetLinks()};
+          .partner_links = partners_.GetLinks(),
+          .catalog_runs = parts_.runs().GetRuns(),
+          .shadows = std::move(shadows)};
 }
 
 NamespaceSnapshot NamespaceState::TakeSummary() const {
@@ -131,6 +145,34 @@ NamespaceSnapshot NamespaceState::TakeSummary() const {
 size_t NamespaceState::EstimateEncodedBytes() const {
   return parts_.serialized_bytes() + receipts_.EstimateEncodedBytes() +
          replaced_versions_.EstimateEncodedBytes() + change_index_.EstimateEncodedBytes();
+}
+
+PartPointer NamespaceState::FindPart(std::string_view name) const {
+  DEED_CHECK(parts_.runs().empty() || !IsFlushableName(name));
+  return parts_.FindResident(name);
+}
+
+std::vector<PartPointer> NamespaceState::FindPartsOfOperation(std::string_view operation_id,
+                                                              size_t max_count,
+                                                              BlockSet& blocks) const {
+  std::map<std::string_view, PartPointer> parts;
+  for (const SerializedPart* part : operation_index_.FindParts(operation_id, max_count)) {
+    parts.emplace(part->name(), part);
+  }
+  const auto add = [&](std::string_view name) {
+    if (const PartPointer part = parts_.FindBoundOrDropped(name, blocks);
+        part != nullptr && part->operation_id() == operation_id) {
+      parts.emplace(part->name(), part);
+    }
+    return parts.size() < max_count && blocks.is_complete();
+  };
+  for (const CatalogRunPointer& run : parts_.runs().GetRuns()) {
+    if (!HasRetainedNames(*run) && parts.size() < max_count) {
+      VisitNamesOfOperation(run, operation_id, blocks, add);
+    }
+  }
+  const auto values = std::views::values(parts);
+  return {values.begin(), values.end()};
 }
 
 Status NamespaceState::BindPart(PartPointer part) {
@@ -159,11 +201,13 @@ void NamespaceState::SetHorizon(const pb::Horizon& horizon) {
 }
 
 Status NamespaceState::RemovePart(std::string_view name, const pb::Version& version,
-                                  Removals& removals, std::vector<std::string>* unbound_names) {
+                                  const Shadow& shadow, Removals& removals,
+                                  std::vector<std::string>* unbound_names) {
   const PartPointer part = UnbindPart(name);
   if (part == nullptr && unbound_names != nullptr) {
     unbound_names->emplace_back(name);
-  } else if (part == nullptr || part->version().index() != version.index()) {
+  } else if (part == nullptr ? !parts_.AddShadow(name, shadow)
+                             : part->version().index() != version.index()) {
     return MakeError(StatusCode::kCorrupt,
                      "corrupt record: it removes version {} of part {}, which is not bound",
                      FormatVersion(version), QuoteText(name));
@@ -232,6 +276,14 @@ Status NamespaceState::ApplyHeader(const pb::Change& header, const pb::Slot& slo
   }
   if (header.has_horizon()) {
     SetHorizon(header.horizon());
+  }
+  if (header.has_catalog_edit()) {
+    DEED_RETURN_IF_ERROR(
+        parts_.ApplyEdit(header.catalog_edit(), [this](const SerializedPart& part) {
+          if (!IsInternalName(part.name())) {
+            operation_index_.Remove(part);
+          }
+        }));
   }
   return {};
 }

@@ -39,6 +39,9 @@ struct NamespaceSnapshot {
   std::optional<pb::DropList> drop_list;
   uint64_t isolated_index = 0;
   std::vector<pb::PartnerLink> partner_links = {};
+  std::vector<Shadow> removed_parts = {};  // Empty, or one for each of `removed_names`.
+  std::vector<CatalogRunPointer> catalog_runs = {};
+  std::vector<pb::Shadow> shadows = {};
 };
 
 // A piece whose parts are in their in-memory form, so that pieces can be decoded in parallel.
@@ -81,7 +84,16 @@ class NamespaceState {
   size_t EstimateEncodedBytes() const;
 
   // Returns null for an absent name.
-  PartPointer FindPart(std::string_view name) const { return parts_.Find(name); }
+  PartPointer FindPart(std::string_view name, BlockSet& blocks) const {
+    return parts_.Find(name, blocks);
+  }
+  // The same for a name that no run can have, such as that of a control part.
+  PartPointer FindPart(std::string_view name) const;
+
+  // Returns up to `max_count` of the bound and dropped parts that carry `operation_id`, in name
+  // order (S14).
+  std::vector<PartPointer> FindPartsOfOperation(std::string_view operation_id, size_t max_count,
+                                                BlockSet& blocks) const;
 
   // Returns the segment that records the removal of the version with `index`, if that happened at
   // or after `min_time_ms`.
@@ -101,7 +113,7 @@ class NamespaceState {
     lineage_.TrimOldLogs(timeline_.FindIndexBefore(min_time_ms).value_or(0));
   }
 
-  // The reference is valid until the next change.
+  // The references are valid until the next change. The first two have only resident parts.
   const PartMap& parts() const { return parts_.map(); }
   const PartMap& dropped_parts() const { return parts_.dropped_map(); }
   const PartTable& part_table() const { return parts_; }
@@ -110,7 +122,7 @@ class NamespaceState {
   const ChangeIndex& change_index() const { return change_index_; }
   const Timeline& timeline() const { return timeline_; }
   const PartnerTable& partners() const { return partners_; }
-  const OperationIndex& operation_index() const { return operation_index_; }
+
   const ReceiptTable& receipts() const { return receipts_; }
   const pb::Horizon& horizon() const { return horizon_; }
   uint64_t last_index() const { return last_index_; }
@@ -122,8 +134,8 @@ class NamespaceState {
   Status BindPart(PartPointer part);
   PartPointer UnbindPart(std::string_view name);
   void SetHorizon(const pb::Horizon& horizon);
-  Status RemovePart(std::string_view name, const pb::Version& version, Removals& removals,
-                    std::vector<std::string>* unbound_names);
+  Status RemovePart(std::string_view name, const pb::Version& version, const Shadow& shadow,
+                    Removals& removals, std::vector<std::string>* unbound_names);
   void ExtendHistory(Removals& removals, const pb::Change& header, const pb::Slot& slot);
   Status ApplyHeader(const pb::Change& header, const pb::Slot& slot);
 

@@ -11,7 +11,7 @@
 
 namespace deed {
 
-// The bound parts of a namespace by the operation that bound them (S14). It does not own them.
+// The resident parts of a namespace by the operation that bound them (S14). It does not own them.
 class OperationIndex {
  public:
   void Add(const SerializedPart& part);

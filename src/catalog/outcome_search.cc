@@ -68,12 +68,13 @@ pb::Operation SummarizeTargets(const pb::Operation& operation) {
 }
 
 std::optional<pb::Receipt> FindLiveParts(const NamespaceState& state,
-                                         const pb::Operation& operation, std::string_view id) {
+                                         const pb::Operation& operation, std::string_view id,
+                                         BlockSet& blocks) {
   const Targets targets(operation);
   pb::Receipt receipt;
   receipt.set_operation_id(std::string(id));
-  for (const SerializedPart* part :
-       state.operation_index().FindParts(id, kMaxMutationsPerTransaction)) {
+  for (const PartPointer& part :
+       state.FindPartsOfOperation(id, kMaxMutationsPerTransaction, blocks)) {
     if (targets.Contains(part->GetFields())) {
       pb::Receipt::BoundName& bound = *receipt.add_bound_names();
       bound.set_name(std::string(part->name()));
@@ -106,7 +107,12 @@ std::optional<pb::Reply> OutcomeSearch::FindOutcome(const NamespaceState& state)
   if (const Status status = SelectPendingRuns(state.receipts().runs()); !status.ok()) {
     return MakeErrorReply(status);
   }
-  return pending_runs_.empty() ? std::optional(AnswerWithoutReceipt(state)) : std::nullopt;
+  std::optional<pb::Reply> reply =
+      pending_runs_.empty() ? std::optional(AnswerWithoutReceipt(state)) : std::nullopt;
+  if (!blocks_.is_complete()) {
+    reply.reset();
+  }
+  return reply;
 }
 
 Status OutcomeSearch::SelectPendingRuns(const ReceiptRunList& runs) {
@@ -151,7 +157,7 @@ pb::Reply OutcomeSearch::AnswerWithoutReceipt(const NamespaceState& state) {
     // The receipt may have been dropped. A part that the operation bound still proves its commit.
     has_searched_parts_ = true;
     if (std::optional<pb::Receipt> receipt =
-            FindLiveParts(state, operation_, ViewBytes(id_.bytes))) {
+            FindLiveParts(state, operation_, ViewBytes(id_.bytes), blocks_)) {
       return MakeReceiptReply(*std::move(receipt));
     }
   }

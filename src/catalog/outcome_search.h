@@ -18,7 +18,8 @@ pb::Operation SummarizeTargets(const pb::Operation& operation);
 
 // Returns a receipt with the live parts that `operation` has bound under `id`, if there are any.
 std::optional<pb::Receipt> FindLiveParts(const NamespaceState& state,
-                                         const pb::Operation& operation, std::string_view id);
+                                         const pb::Operation& operation, std::string_view id,
+                                         BlockSet& blocks);
 
 // The search for the outcome of one operation (S14, S32). It performs no I/O: the caller alternates
 // between FindOutcome and reading the runs that it asks for. The state may change in between, since
@@ -30,7 +31,7 @@ class OutcomeSearch {
 
   // Returns OK with a receipt, BELOW_HORIZON or NO_RECEIPT, or FAILED for damage. Below the
   // horizon, a live part proves the commit if one of the mutations can have bound it. Returns
-  // nullopt if the answer depends on `pending_runs`.
+  // nullopt if the answer depends on `pending_runs`, or if `blocks` is incomplete.
   std::optional<pb::Reply> FindOutcome(const NamespaceState& state);
 
   // Records the block that FindBlockRange names for `id` in a pending run, or null for none.
@@ -42,6 +43,7 @@ class OutcomeSearch {
 
   const OperationId& id() const { return id_; }
   const std::vector<ReceiptRunPointer>& pending_runs() const { return pending_runs_; }
+  BlockSet& blocks() { return blocks_; }
   bool has_missing_run() const { return has_missing_run_; }
   // An answer has depended on all parts of the state.
   bool has_searched_parts() const { return has_searched_parts_; }
@@ -63,6 +65,7 @@ class OutcomeSearch {
   bool has_missing_run_ = false;
   bool has_searched_parts_ = false;
   std::optional<pb::Receipt> archived_receipt_;
+  BlockSet blocks_;
 };
 
 }  // namespace deed

@@ -7,11 +7,15 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "catalog/internal_parts.h"
+#include "catalog/stored_cursor.h"
 #include "deed/limits.h"
 
 namespace deed {
 
 namespace {
+
+// The keys of a part in the table, the operation index and the repacker.
+constexpr size_t kResidentEntryOverheadBytes = 160;
 
 PartPointer FindIn(const PartTable::Map& parts, std::string_view name) {
   const auto entry = parts.find(name);
@@ -22,30 +26,35 @@ bool HasPrefix(const PartTable::Map::value_type& entry, std::string_view prefix)
   return std::string_view(entry.first).starts_with(prefix);
 }
 
-uint64_t GetContentBytes(const SerializedPart& part) {
-  const std::string_view name = part.name();
-  return IsInternalName(name) && !IsRetainedName(name) ? 0 : part.GetFields().content.size;
+template <typename Map>
+Map& GetUnsharedMap(std::shared_ptr<Map>& map) {
+  if (map.use_count() != 1) {
+    map = map == nullptr ? std::make_shared<Map>() : std::make_shared<Map>(*map);
+  }
+  return *map;
 }
+
+uint64_t ClampToUnsigned(int64_t value) { return std::max<int64_t>(value, 0); }
 
 }  // namespace
 
-PartTable::Cursor::Cursor(const PartTable& table, bool includes_dropped)
+PartTable::ResidentCursor::ResidentCursor(const PartTable& table, bool includes_dropped)
     : bound_map_(&table.map()),
-      dropped_map_(includes_dropped ? &table.dropped_map() : &GetEmptyMap()),
+      dropped_map_(includes_dropped ? &table.dropped_map() : &GetEmptyMap<Map>()),
       bound_(bound_map_->begin()),
       dropped_(dropped_map_->begin()) {}
 
-void PartTable::Cursor::SeekTo(std::string_view name) {
+void PartTable::ResidentCursor::SeekTo(std::string_view name) {
   bound_ = bound_map_->lower_bound(name);
   dropped_ = dropped_map_->lower_bound(name);
 }
 
-void PartTable::Cursor::SeekAfter(std::string_view name) {
+void PartTable::ResidentCursor::SeekAfter(std::string_view name) {
   bound_ = bound_map_->upper_bound(name);
   dropped_ = dropped_map_->upper_bound(name);
 }
 
-const PartPointer* PartTable::Cursor::Next() {
+const PartPointer* PartTable::ResidentCursor::Next() {
   if (dropped_ != dropped_map_->end() &&
       (bound_ == bound_map_->end() ||
        std::string_view(dropped_->first) < std::string_view(bound_->first))) {
@@ -61,9 +70,8 @@ Status PartTable::Insert(PartPointer part) {
     return MakeError(StatusCode::kCorrupt, "corrupt record: a span of part {} exceeds {} bytes",
                      QuoteText(part->name()), kMaxPartBytes);
   }
-  const size_t size = part->bytes().size();
+  const SerializedPart& inserted = *part;
   const std::string_view name = part->name();
-  const uint64_t content_size = GetContentBytes(*part);
   const bool is_dropped = FindDropPosition(*part) != 0;
   if ((is_dropped ? map() : dropped_map()).contains(name) ||
       !GetUnsharedMap(is_dropped ? dropped_map_ : map_)
@@ -72,9 +80,7 @@ Status PartTable::Insert(PartPointer part) {
     return MakeError(StatusCode::kCorrupt, "corrupt record: it binds part {}, which is bound",
                      QuoteText(name));
   }
-  serialized_bytes_ += size;
-  internal_count_ += IsInternalName(name) ? 1 : 0;
-  content_bytes_ += content_size;
+  CountResidentPart(inserted, 1);
   return {};
 }
 
@@ -87,11 +93,123 @@ PartPointer PartTable::Extract(std::string_view name) {
   PartPointer part = std::move(entry->second);
   parts.erase(entry);
   DEED_CHECK(serialized_bytes_ >= part->bytes().size());
-  serialized_bytes_ -= part->bytes().size();
-  internal_count_ -= IsInternalName(part->name()) ? 1 : 0;
-  content_bytes_ -= GetContentBytes(*part);
+  CountResidentPart(*part, -1);
   DEED_CHECK(!map().empty() || !dropped_map().empty() || serialized_bytes_ == 0);
   return part;
+}
+
+bool PartTable::AddShadow(std::string_view name, const Shadow& shadow) {
+  if (runs_.empty() || !IsFlushableName(name) ||
+      !GetUnsharedMap(shadows_).try_emplace(std::string(name), shadow).second) {
+    return false;
+  }
+  CountShadow(name, shadow, 1);
+  return true;
+}
+
+Status PartTable::LoadRuns(const CatalogRunMessages& runs,
+                           const google::protobuf::RepeatedPtrField<pb::Shadow>& shadows) {
+  DEED_RETURN_IF_ERROR(EditRuns({}, runs));
+  for (const pb::Shadow& shadow : shadows) {
+    if (!AddShadow(shadow.name(), Shadow::Decode(shadow))) {
+      return MakeError(StatusCode::kCorrupt,
+                       "corrupt record: it shadows part {}, which is not stored",
+                       QuoteText(shadow.name()));
+    }
+  }
+  return {};
+}
+
+Status PartTable::ApplyEdit(const pb::CatalogEdit& edit,
+                            absl::FunctionRef<void(const SerializedPart&)> on_evict) {
+  if (!edit.last_name().empty() &&
+      (!IsFlushableName(edit.first_name()) || edit.first_name() > edit.last_name())) {
+    return MakeError(StatusCode::kCorrupt,
+                     "corrupt record: its catalog edit has a malformed range");
+  }
+  DEED_RETURN_IF_ERROR(EditRuns(edit.removed_runs(), edit.added_runs()));
+  if (!shadows().empty() && (runs_.empty() || !edit.last_name().empty())) {
+    absl::erase_if(GetUnsharedMap(shadows_), [&](const ShadowMap::value_type& entry) {
+      const bool is_erased =
+          runs_.empty() || (edit.first_name() <= entry.first && entry.first <= edit.last_name());
+      if (is_erased) {
+        CountShadow(entry.first, entry.second, -1);
+      }
+      return is_erased;
+    });
+  }
+  if (edit.evicts_parts() && !edit.last_name().empty()) {
+    EvictParts(edit, GetUnsharedMap(map_), on_evict);
+    EvictParts(edit, GetUnsharedMap(dropped_map_), on_evict);
+  }
+  return LoadRuns({}, edit.shadows());
+}
+
+Status PartTable::EditRuns(const CatalogRunMessages& removed, const CatalogRunMessages& added) {
+  DEED_RETURN_IF_ERROR(runs_.ApplyEdit(removed, added));
+  for (const auto& [runs, sign] : {std::pair(&removed, -1), std::pair(&added, 1)}) {
+    for (const pb::CatalogRun& run : *runs) {
+      stored_.Add(run.first_name(), run.part_count(), run.content_bytes(), sign);
+      stored_.Add(run.first_name(), run.shadow_count(), run.shadow_content_bytes(), -sign);
+    }
+  }
+  return {};
+}
+
+void PartTable::EvictParts(const pb::CatalogEdit& edit, Map& parts,
+                           absl::FunctionRef<void(const SerializedPart&)> on_evict) {
+  const auto first = parts.lower_bound(edit.first_name());
+  const auto last = parts.upper_bound(edit.last_name());
+  std::vector<PartPointer> kept_parts;
+  for (const auto& [name, part] : std::ranges::subrange(first, last)) {
+    if (std::binary_search(edit.kept_names().begin(), edit.kept_names().end(),
+                           std::string_view(name))) {
+      kept_parts.push_back(part);
+    } else {
+      CountResidentPart(*part, -1);
+      on_evict(*part);
+    }
+  }
+  parts.erase(first, last);
+  for (const PartPointer& part : kept_parts) {
+    parts.try_emplace(NameKey(part->name()), part);
+  }
+}
+
+// The sums wrap around, since a corrupt run may state any totals.
+void PartTable::Totals::Add(std::string_view name, uint64_t count, uint64_t size_bytes, int sign) {
+  int64_t& total_count = IsRetainedName(name) ? retained_count : visible_count;
+  total_count = static_cast<int64_t>(total_count + sign * count);
+  content_bytes = static_cast<int64_t>(content_bytes + sign * size_bytes);
+}
+
+void PartTable::CountResidentPart(const SerializedPart& part, int sign) {
+  serialized_bytes_ += sign * part.bytes().size();
+  if (const PartFields fields = part.GetFields(); IsFlushableName(fields.name)) {
+    flushable_bytes_ += sign * (part.bytes().size() + kResidentEntryOverheadBytes);
+    resident_.Add(fields.name, 1, fields.content.size, sign);
+  }
+}
+
+void PartTable::CountShadow(std::string_view name, const Shadow& shadow, int sign) {
+  flushable_bytes_ += sign * (name.size() + kResidentEntryOverheadBytes);
+  stored_.Add(name, 1, shadow.content_bytes, -sign);
+}
+
+PartUsage PartTable::GetUsage() const {
+  const uint64_t stored_count = ClampToUnsigned(stored_.visible_count);
+  uint64_t undropped_count = has_drops() ? 0 : stored_count;
+  for (const CatalogRunPointer& run :
+       has_drops() ? runs_.GetRuns() : std::vector<CatalogRunPointer>()) {
+    undropped_count =
+        std::min(stored_count,
+                 undropped_count +
+                     (HasRetainedNames(*run) || IsRunDropped(*run, "") ? 0 : run->part_count()));
+  }
+  return {.bound_count = resident_.visible_count - dropped_map().size() + undropped_count,
+          .dropped_count = dropped_map().size() + stored_count - undropped_count,
+          .retained_count = resident_.retained_count + ClampToUnsigned(stored_.retained_count),
+          .content_bytes = resident_.content_bytes + ClampToUnsigned(stored_.content_bytes)};
 }
 
 void PartTable::SetDropList(const pb::DropList& list, uint64_t max_index) {
@@ -124,7 +242,7 @@ void PartTable::DropParts(const pb::DropList::Drop& drop, bool are_all_older) {
   auto hint = dropped.lower_bound(drop.prefix());
   auto last = first;
   for (; last != bound.end() && HasPrefix(*last, drop.prefix()); ++last) {
-    if (are_all_older || last->second->version().index() < drop.position()) {
+    if (are_all_older || last->second->GetFields().GetBoundIndex() < drop.position()) {
       hint = std::next(dropped.try_emplace(hint, last->first, std::move(last->second)));
     } else {
       newer_parts.push_back(std::move(last->second));
@@ -136,38 +254,50 @@ void PartTable::DropParts(const pb::DropList::Drop& drop, bool are_all_older) {
   }
 }
 
-PartPointer PartTable::Find(std::string_view name) const { return FindIn(map(), name); }
+PartPointer PartTable::FindResident(std::string_view name) const { return FindIn(map(), name); }
 
-PartPointer PartTable::FindDropped(std::string_view name) const {
-  return FindIn(dropped_map(), name);
+PartPointer PartTable::Find(std::string_view name, BlockSet& blocks) const {
+  PartPointer part = FindBoundOrDropped(name, blocks);
+  return part != nullptr && FindDrop(*part) == nullptr ? std::move(part) : nullptr;
 }
 
-PartPointer PartTable::FindBoundOrDropped(std::string_view name) const {
-  const PartPointer part = Find(name);
-  return part != nullptr ? part : FindDropped(name);
+PartPointer PartTable::FindDropped(std::string_view name, BlockSet& blocks) const {
+  PartPointer part = has_drops() ? FindBoundOrDropped(name, blocks) : nullptr;
+  return part != nullptr && FindDrop(*part) != nullptr ? std::move(part) : nullptr;
 }
 
-uint64_t PartTable::FindDropPosition(const SerializedPart& part) const {
-  const uint64_t index = has_drops() ? part.version().index() : 0;
+PartPointer PartTable::FindBoundOrDropped(std::string_view name, BlockSet& blocks) const {
+  for (const Map* parts : {&map(), &dropped_map()}) {
+    if (PartPointer part = FindIn(*parts, name)) {
+      return part;
+    }
+  }
+  return runs_.empty() || shadows().contains(name) ? nullptr
+                                                   : FindStoredPart(runs_.tiers(), name, blocks);
+}
+
+const pb::DropList::Drop* PartTable::FindDrop(const SerializedPart& part) const {
+  const uint64_t index = has_drops() ? part.GetFields().GetBoundIndex() : 0;
   for (const pb::DropList::Drop& drop : drop_list().drops()) {
     if (index < drop.position() && part.name().starts_with(drop.prefix()) &&
         !IsInternalName(part.name())) {
-      return drop.position();
+      return &drop;
     }
   }
-  return 0;
+  return nullptr;
 }
 
-const PartTable::Map& PartTable::GetEmptyMap() {
-  static const Map* const kEmptyMap = new Map();
-  return *kEmptyMap;
+uint64_t PartTable::FindDropPosition(const SerializedPart& part) const {
+  const pb::DropList::Drop* drop = FindDrop(part);
+  return drop == nullptr ? 0 : drop->position();
 }
 
-PartTable::Map& PartTable::GetUnsharedMap(std::shared_ptr<Map>& map) {
-  if (map.use_count() != 1) {
-    map = map == nullptr ? std::make_shared<Map>() : std::make_shared<Map>(*map);
-  }
-  return *map;
+bool PartTable::IsRunDropped(const pb::CatalogRun& run, std::string_view prefix) const {
+  return std::ranges::any_of(drop_list().drops(), [&](const pb::DropList::Drop& drop) {
+    return run.max_bound_index() < drop.position() && !HasRetainedNames(run) &&
+           (prefix.starts_with(drop.prefix()) || (run.first_name().starts_with(drop.prefix()) &&
+                                                  run.last_name().starts_with(drop.prefix())));
+  });
 }
 
 }  // namespace deed

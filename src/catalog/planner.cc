@@ -11,18 +11,15 @@
 #include "catalog/draft.h"
 #include "catalog/drop_history.h"
 #include "catalog/manifest.h"
+#include "catalog/purge_plan.h"
 #include "catalog/refusal.h"
+#include "catalog/used_names.h"
 #include "catalog/work_budget.h"
 #include "format/shard_name.h"
 #include "format/wire.h"
 
 namespace deed {
 namespace {
-
-// A larger drop is deferred, so that it does not delay the other records of its segment (S37).
-constexpr size_t kMaxImmediateDropBytes = size_t{256} << 10;
-// Each insertion into a namespace searches its pending drops.
-constexpr int kMaxPendingDropCount = 256;
 
 std::string EncodeAttributes(const pb::Mutation& mutation) {
   std::string bytes;
@@ -39,7 +36,7 @@ class Planner {
       : operation_(operation), input_(input), work_(work) {
     DEED_CHECK(input.namespaces.contains(input.home));
     for (const auto& [name, view] : input.namespaces) {
-      drafts_.try_emplace(name, name, view);
+      drafts_.try_emplace(name, name, view, *input.blocks);
     }
   }
 
@@ -243,21 +240,12 @@ class Planner {
     return std::nullopt;
   }
 
-  bool ShouldDeferDrop(const pb::Mutation& drop, const Draft& draft) const {
-    const std::vector<PartPointer> parts =
-        draft.GetParts(drop.source_name(), input_.max_parts_per_change);
-    size_t part_bytes = 0;
-    for (const PartPointer& part : parts) {
-      part_bytes += part->bytes().size();
-    }
+  bool IsSoleMutationOfNamespace(const pb::Mutation& drop) const {
     const auto uses_namespace = [&](const pb::Mutation& mutation) {
       return mutation.source_namespace() == drop.source_namespace() ||
              mutation.target_namespace() == drop.source_namespace();
     };
-    return (std::ssize(parts) > input_.max_parts_per_change ||
-            part_bytes > kMaxImmediateDropBytes) &&
-           draft.table().drop_list().drops_size() < kMaxPendingDropCount &&
-           std::ranges::count_if(operation_.mutations(), uses_namespace) == 1;
+    return std::ranges::count_if(operation_.mutations(), uses_namespace) == 1;
   }
 
   MaybeRefusal CheckOwners(const pb::Mutation& drop, const Draft& draft) {
@@ -291,7 +279,9 @@ class Planner {
     if (!mutation.is_permanent() && !draft.GetParts(mutation.source_name(), 0).empty()) {
       draft.AddUndo(operation_.operation_id(), mutation.source_name());
     }
-    if (ShouldDeferDrop(mutation, draft)) {
+    if (IsSoleMutationOfNamespace(mutation) &&
+        ShouldDeferDrop(draft.table(), mutation.source_name(), input_.max_parts_per_change,
+                        *input_.blocks)) {
       draft.DeferDrop(mutation.source_name());
       return std::nullopt;
     }
@@ -378,17 +368,41 @@ class Planner {
   bool has_snapshot_ = false;
 };
 
+// Planning stops at the first refusal, which a missing block can cause. This requests the blocks of
+// all names, so that one round of reads has them.
+void RequestUsedBlocks(const pb::Operation& operation, const PlannerInput& input) {
+  for (const auto& [namespace_name, view] : input.namespaces) {
+    if (view.parts.runs().empty()) {
+      continue;
+    }
+    for (const std::string& name :
+         GetUsedNames(operation, namespace_name).value_or(std::vector<std::string>())) {
+      view.parts.FindBoundOrDropped(name, *input.blocks);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<Change> PlanOperation(const pb::Operation& operation, const PlannerInput& input) {
+  RequestUsedBlocks(operation, input);
+  if (!input.blocks->is_complete()) {
+    return {};
+  }
   std::optional<std::vector<Change>> changes = Planner(operation, input, WorkBudget()).Plan();
   DEED_CHECK(changes.has_value());
-  return *std::move(changes);
+  return input.blocks->is_complete() ? *std::move(changes) : std::vector<Change>();
 }
 
 std::optional<std::vector<Change>> PlanSmallOperation(const pb::Operation& operation,
                                                       const PlannerInput& input) {
-  return Planner(operation, input, WorkBudget(input.max_parts_per_change)).Plan();
+  std::optional<std::vector<Change>> changes =
+      Planner(operation, input, WorkBudget(input.max_parts_per_change)).Plan();
+  if (!input.blocks->is_complete()) {  // S114
+    RequestUsedBlocks(operation, input);
+    changes.reset();
+  }
+  return changes;
 }
 
 }  // namespace deed

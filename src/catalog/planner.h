@@ -27,14 +27,16 @@ struct PlannerInput {
   uint64_t time_ms = 0;
   int max_parts_per_change = 0;
   std::optional<uint64_t> prior_index = {};  // For the receipt.
+  // Shared with a worker thread, which requires that it has no cache.
+  std::shared_ptr<BlockSet> blocks = std::make_shared<BlockSet>();
 };
 
 // Returns the changes of the record that executes `operation`. The last one holds the receipt, and
-// is the only one if the operation is refused.
+// is the only one if the operation is refused. Returns none if `input.blocks` is incomplete.
 std::vector<Change> PlanOperation(const pb::Operation& operation, const PlannerInput& input);
 
 // The same for the node's thread. Stops and returns nullopt if planning and appending the record
-// would take more than a few milliseconds.
+// would take more than a few milliseconds, or if `input.blocks` is incomplete.
 std::optional<std::vector<Change>> PlanSmallOperation(const pb::Operation& operation,
                                                       const PlannerInput& input);
 

@@ -1,25 +1,41 @@
 #include "catalog/position_cursor.h"
 
-#include <string>
-#include <utility>
+#include <algorithm>
 
 #include "catalog/internal_parts.h"
 #include "catalog/view_parts.h"
 
 namespace deed {
 
-PositionCursor::PositionCursor(const PartTable& table, uint64_t index, bool includes_retained)
-    : table_(table),
-      index_(index),
-      includes_retained_(includes_retained),
-      has_later_drop_(table.has_drops() && table.drop_list().drops().rbegin()->position() > index),
-      cursor_(table, /*includes_dropped=*/has_later_drop_),
-      retained_(table.map().end()) {}
+void PositionCursor::Input::Advance() {
+  name.reset();
+  if (cursor.Advance()) {
+    name = is_retained ? RetainedName::Parse(cursor.GetName()).name : cursor.GetName();
+  }
+}
+
+PositionCursor::PositionCursor(const PartTable& table, std::span<const PartTable> former_tables,
+                               const Options& options, BlockSet& blocks)
+    : table_(table), index_(options.index), max_time_ms_(options.max_time_ms), blocks_(blocks) {
+  PartScanOptions scan{.prefix = options.prefix, .needs_contents = false};
+  scan.includes_dropped =
+      std::ranges::any_of(table.drop_list().drops(),
+                          [this](const pb::DropList::Drop& drop) { return IsLaterDrop(drop); });
+  inputs_.push_back({PartCursor(table, scan, blocks)});
+  for (const PartTable& former : former_tables) {
+    inputs_.push_back({PartCursor(former, scan, blocks)});
+  }
+  if (options.includes_retained) {
+    scan.prefix.insert(0, kRetainedPrefix);
+    inputs_.push_back({PartCursor(table, scan, blocks), /*is_retained=*/true});
+  }
+}
 
 void PositionCursor::SeekTo(std::string_view name) {
-  cursor_.SeekTo(name);
-  unremoved_ = cursor_.Next();
-  SeekRetained(name);
+  for (Input& input : inputs_) {
+    input.cursor.SeekTo(std::string(input.is_retained ? kRetainedPrefix : "").append(name));
+    input.Advance();
+  }
 }
 
 void PositionCursor::SeekAfter(std::string_view name) {
@@ -27,43 +43,39 @@ void PositionCursor::SeekAfter(std::string_view name) {
   SeekTo(std::string(name.substr(0, name.find('\0'))) + '\1');
 }
 
-void PositionCursor::SeekRetained(std::string_view name) {
-  if (includes_retained_) {
-    retained_ = table_.map().lower_bound(std::string(kRetainedPrefix).append(name));
+// Also true for a part that is still bound.
+bool PositionCursor::IsRemovedLater(const Input& input) const {
+  if (input.is_retained) {
+    return index_ < RetainedName::Parse(input.cursor.GetName()).removal_position;
   }
-}
-
-bool PositionCursor::HasRetained() const {
-  return retained_ != table_.map().end() && IsRetainedName(retained_->first);
-}
-
-PositionCursor::Entry PositionCursor::TakeUnremoved() {
-  const SerializedPart& part = **std::exchange(unremoved_, cursor_.Next());
-  Entry entry{part.GetFields()};
-  const uint64_t drop_position = has_later_drop_ ? table_.FindDropPosition(part) : 0;
-  entry.is_at_position =
-      entry.part.GetBoundIndex() <= index_ && (drop_position == 0 || drop_position > index_);
-  return entry;
+  const pb::DropList::Drop* drop =
+      &input == inputs_.data() ? table_.FindDrop(*input.cursor.part()) : nullptr;
+  return drop == nullptr || IsLaterDrop(*drop);
 }
 
 std::optional<PositionCursor::Entry> PositionCursor::Next() {
-  if (!HasRetained()) {
-    return unremoved_ == nullptr ? std::nullopt : std::optional(TakeUnremoved());
+  std::optional<std::string_view> least_name;
+  for (const Input& input : inputs_) {
+    least_name = input.name && (!least_name || input.name < least_name) ? input.name : least_name;
   }
-  const std::string_view name = RetainedName::Parse(retained_->second->name()).name;
-  Entry entry = unremoved_ != nullptr && (*unremoved_)->name() <= name ? TakeUnremoved()
-                                                                       : Entry{{.name = name}};
-  for (; HasRetained(); ++retained_) {
-    const RetainedName retained = RetainedName::Parse(retained_->second->name());
-    if (retained.name != entry.part.name) {
-      break;
-    }
-    if (const PartFields part = retained_->second->GetFields();
-        part.GetBoundIndex() <= index_ && index_ < retained.removal_position) {
-      entry = {part, true};
-      entry.part.name = retained.name;
+  if (!least_name || !blocks_.is_complete()) {
+    return std::nullopt;
+  }
+  name_ = *least_name;
+  Entry entry;
+  for (Input& input : inputs_) {
+    for (; input.name == name_; input.Advance()) {
+      if (input.cursor.part() == nullptr) {
+        continue;
+      }
+      if (const PartFields part = input.cursor.part()->GetFields();
+          part.GetBoundIndex() <= index_ && IsRemovedLater(input)) {
+        part_ = input.cursor.part();
+        entry = {part, true};
+      }
     }
   }
+  entry.part.name = name_;
   return entry;
 }
 

@@ -1,3 +1,4 @@
+// Deferred drops and their purges (S37).
 #pragma once
 
 #include "catalog/part_table.h"
@@ -5,8 +6,24 @@
 
 namespace deed {
 
-// Fills `change` with the next step of the purge of `table` (S37): the removal of dropped parts, up
-// to the one that reaches a limit, or the end of its oldest drop. Requires that it has a drop.
-void PlanPurge(const PartTable& table, int max_part_count, size_t max_bytes, Change& change);
+// Returns true if the parts with `prefix` are too many for the record of their drop, and `table`
+// has room for a deferred one.
+bool ShouldDeferDrop(const PartTable& table, const std::string& prefix, size_t max_part_count,
+                     BlockSet& blocks);
+
+// Lets the change with `header`, which has its `last_index` and its times, drop `prefix`.
+void AddDeferredDrop(const PartTable& table, const std::string& prefix, pb::Change& header);
+
+// The oldest drop of a table, at `drop_position`, has no parts below `next_name`.
+struct PurgeProgress {
+  uint64_t drop_position = 0;
+  std::string next_name = {};
+};
+
+// Fills `change` with the next step of the purge of `table`: the removal of dropped parts, up to
+// the one that reaches a limit, or the end of its oldest drop. A step that has only passed other
+// names leaves it empty. Requires a drop. Returns the progress after `change`.
+PurgeProgress PlanPurge(const PartTable& table, PurgeProgress progress, int max_part_count,
+                        size_t max_bytes, BlockSet& blocks, Change& change);
 
 }  // namespace deed

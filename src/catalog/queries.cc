@@ -8,6 +8,7 @@
 #include "base/names.h"
 #include "catalog/internal_parts.h"
 #include "catalog/listing.h"
+#include "catalog/lookup.h"
 #include "catalog/outcome_search.h"
 #include "catalog/version.h"
 #include "catalog/view_parts.h"
@@ -17,10 +18,10 @@ namespace deed {
 namespace {
 
 pb::Reply AnswerResolve(const NamespaceState& state, const pb::Request& request,
-                        uint64_t min_removal_time_ms) {
+                        uint64_t min_removal_time_ms, BlockSet& blocks) {
   const pb::Request::Resolve& resolve = request.resolve();
   pb::Reply reply = MakeReply(pb::Reply::OK);
-  if (const PartPointer part = FindReferencedPart(state, resolve)) {
+  if (const PartPointer part = FindReferencedPart(state, resolve, blocks)) {
     *reply.add_parts() = part->Decode();
     return reply;
   }
@@ -73,9 +74,11 @@ Status GetReplyError(const pb::Reply& reply) {
   return {code == StatusCode::kOk ? StatusCode::kUnavailable : code, reply.error_message()};
 }
 
-PartPointer FindCurrentPart(const NamespaceState& state, const pb::Request::Resolve& resolve) {
-  PartPointer part = resolve.has_version() ? state.part_table().FindBoundOrDropped(resolve.name())
-                                           : state.FindPart(resolve.name());
+PartPointer FindCurrentPart(const NamespaceState& state, const pb::Request::Resolve& resolve,
+                            BlockSet& blocks) {
+  PartPointer part = resolve.has_version()
+                         ? state.part_table().FindBoundOrDropped(resolve.name(), blocks)
+                         : state.FindPart(resolve.name(), blocks);
   if (part != nullptr && resolve.has_version() &&
       resolve.version() != FormatVersion(part->version())) {
     return nullptr;
@@ -83,20 +86,21 @@ PartPointer FindCurrentPart(const NamespaceState& state, const pb::Request::Reso
   return part;
 }
 
-PartPointer FindReferencedPart(const NamespaceState& state, const pb::Request::Resolve& resolve) {
-  PartPointer part = FindCurrentPart(state, resolve);
+PartPointer FindReferencedPart(const NamespaceState& state, const pb::Request::Resolve& resolve,
+                               BlockSet& blocks) {
+  PartPointer part = FindCurrentPart(state, resolve, blocks);
   return part != nullptr || !resolve.has_version()
              ? part
-             : FindRetainedPart(state.part_table(), resolve.name(), resolve.version());
+             : FindRetainedPart(state.part_table(), resolve.name(), resolve.version(), blocks);
 }
 
 pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
-                      uint64_t min_removal_time_ms) {
+                      uint64_t min_removal_time_ms, BlockSet& blocks) {
   if (request.has_history()) {
     pb::Reply reply = MakeReply(pb::Reply::OK);
     *reply.mutable_history() =
         state.change_index().AnswerHistory(request.history(), state.lineage(), state.last_index());
-    reply.mutable_history()->set_part_count(state.parts().size());
+    reply.mutable_history()->set_part_count(state.part_table().GetUsage().bound_count);
     reply.mutable_history()->set_has_pending_move(HasPendingMove(state));
     return reply;
   }
@@ -104,15 +108,19 @@ pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
     const pb::Operation& operation = request.find_live_parts();
     pb::Reply reply = MakeReply(pb::Reply::OK);
     *reply.mutable_receipt() =
-        FindLiveParts(state, operation, operation.operation_id()).value_or(pb::Receipt());
+        FindLiveParts(state, operation, operation.operation_id(), blocks).value_or(pb::Receipt());
     return reply;
+  }
+  if (request.has_lookup()) {
+    return AnswerLookup(state, ShardControl(request.namespace_name(), state), request.lookup(),
+                        blocks);
   }
   if (request.has_view_query()) {
     return AnswerViewQuery(state, request.view_query());
   }
-  return request.has_resolve()
-             ? AnswerResolve(state, request, min_removal_time_ms)
-             : AnswerList(state, request.list(), {.min_removal_time_ms = min_removal_time_ms});
+  return request.has_resolve() ? AnswerResolve(state, request, min_removal_time_ms, blocks)
+                               : AnswerList(state, request.list(),
+                                            {.min_removal_time_ms = min_removal_time_ms}, blocks);
 }
 
 }  // namespace deed

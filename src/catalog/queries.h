@@ -16,14 +16,16 @@ pb::Reply MakeErrorReply(const Status& error);
 Status GetReplyError(const pb::Reply& reply);
 
 // Returns the bound part, or the requested version if it is bound or awaits its purge; or null.
-PartPointer FindCurrentPart(const NamespaceState& state, const pb::Request::Resolve& resolve);
+PartPointer FindCurrentPart(const NamespaceState& state, const pb::Request::Resolve& resolve,
+                            BlockSet& blocks);
 
 // The same, but also returns a version that a view retains.
-PartPointer FindReferencedPart(const NamespaceState& state, const pb::Request::Resolve& resolve);
+PartPointer FindReferencedPart(const NamespaceState& state, const pb::Request::Resolve& resolve,
+                               BlockSet& blocks);
 
-// Answers a resolve, list, history or view request. Versions that were replaced before
+// Answers a resolve, lookup, list, history or view request. Versions that were replaced before
 // `min_removal_time_ms` are expired.
 pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
-                      uint64_t min_removal_time_ms);
+                      uint64_t min_removal_time_ms, BlockSet& blocks);
 
 }  // namespace deed

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "catalog/internal_parts.h"
-#include "catalog/lookup.h"
 #include "catalog/queries.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
@@ -143,10 +142,7 @@ std::optional<pb::Reply> ShardControl::InterceptRead(const pb::Request& request,
     }
     return reply;
   }
-  if (request.has_lookup()) {
-    return AnswerLookup(state, *this, request.lookup());
-  }
-  if (IsPlain() || request.has_history() || request.has_view_query() ||
+  if (IsPlain() || request.has_lookup() || request.has_history() || request.has_view_query() ||
       request.list().has_position() || request.resolve().is_from_history() ||
       IsInternalName(request.resolve().name())) {
     return std::nullopt;

@@ -21,8 +21,13 @@ void AppendEntry(int field_number, const PartPointer& part, std::string& piece) 
   AppendEntry(field_number, part->bytes(), piece);
 }
 
-void AppendEntry(int field_number, const pb::ReplacedVersions& versions, std::string& piece) {
-  AppendField(field_number, versions, piece);
+void AppendEntry(int field_number, const google::protobuf::MessageLite& message,
+                 std::string& piece) {
+  AppendField(field_number, message, piece);
+}
+
+void AppendEntry(int field_number, const CatalogRunPointer& run, std::string& piece) {
+  AppendField(field_number, *run, piece);
 }
 
 void AppendEntry(int field_number, const ReceiptBlockPointer& block, std::string& piece) {
@@ -78,7 +83,13 @@ std::string SnapshotEncoder::EncodePiece(size_t target_bytes) {
     }
   };
   append_list(Piece::kRemovedNamesFieldNumber, snapshot_.removed_names);
+  for (size_t index = first_index; index < std::min(entry_index_, snapshot_.removed_parts.size());
+       ++index) {
+    AppendField(Piece::kRemovedPartsFieldNumber, snapshot_.removed_parts[index].Encode(""), piece);
+  }
   append_list(Piece::kPartsFieldNumber, snapshot_.parts);
+  append_list(Piece::kCatalogRunsFieldNumber, snapshot_.catalog_runs);
+  append_list(Piece::kShadowsFieldNumber, snapshot_.shadows);
   append_list(pb::ReceiptEdit::kRemovedRunsFieldNumber, receipts.removed_runs);
   append_list(pb::ReceiptEdit::kAddedRunsFieldNumber, receipts.runs);
   append_list(Piece::kReceiptBlocksFieldNumber, receipts.blocks);

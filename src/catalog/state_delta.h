@@ -11,7 +11,7 @@ namespace deed {
 // leaves only its receipts and its version index.
 class StateDelta {
  public:
-  // `change` must follow from the changes before it.
+  // `change` must follow from the changes before it, and have no catalog edit.
   void AddChange(const pb::Change& change, const pb::Slot& slot);
 
   NamespaceSnapshot Finish() &&;
@@ -19,6 +19,7 @@ class StateDelta {
  private:
   NamespaceState additions_;
   std::vector<std::string> removed_names_;
+  std::vector<Shadow> removed_parts_;
   std::optional<pb::DropList> drop_list_;
   bool has_horizon_ = false;
   bool clears_receipts_ = false;

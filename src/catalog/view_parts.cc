@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "catalog/internal_parts.h"
+#include "catalog/part_cursor.h"
 #include "catalog/version.h"
 
 namespace deed {
@@ -15,7 +16,7 @@ std::string GetViewNamePrefix(uint64_t index) {
   return fmt::format("{}{:016x}", kViewPrefix, index);
 }
 
-// Returns the first part with `prefix` for which `is_match` holds, or null.
+// Returns the first resident part with `prefix` for which `is_match` holds, or null.
 PartPointer FindWithPrefix(const PartTable& table, std::string_view prefix,
                            absl::FunctionRef<bool(const PartPointer&)> is_match) {
   for (auto entry = table.map().lower_bound(prefix);
@@ -84,15 +85,15 @@ PartPointer CreateRetainedPart(const SerializedPart& part, uint64_t removal_posi
   return SerializePart(fields);
 }
 
-bool HasRetainedParts(const PartTable& table) {
-  return FindWithPrefix(table, kRetainedPrefix, [](const PartPointer&) { return true; }) != nullptr;
-}
+bool HasRetainedParts(const PartTable& table) { return table.GetUsage().retained_count > 0; }
 
 PartPointer FindRetainedPart(const PartTable& table, std::string_view name,
-                             std::string_view version) {
-  const PartPointer retained = FindWithPrefix(
-      table, fmt::format("{}{}{}", kRetainedPrefix, name, '\0'),
-      [&](const PartPointer& part) { return FormatVersion(part->version()) == version; });
+                             std::string_view version, BlockSet& blocks) {
+  PartCursor cursor(table, {.prefix = fmt::format("{}{}{}", kRetainedPrefix, name, '\0')}, blocks);
+  PartPointer retained = cursor.Next();
+  while (retained != nullptr && FormatVersion(retained->version()) != version) {
+    retained = cursor.Next();
+  }
   if (retained == nullptr) {
     return nullptr;
   }

@@ -42,6 +42,6 @@ bool HasRetainedParts(const PartTable& table);
 
 // Returns the retained version with its original name, or null.
 PartPointer FindRetainedPart(const PartTable& table, std::string_view name,
-                             std::string_view version);
+                             std::string_view version, BlockSet& blocks);
 
 }  // namespace deed

@@ -38,7 +38,8 @@ pb::Reply AnswerViewQuery(const NamespaceState& state, const pb::ViewQuery& quer
                             view.drop().prior_time_ms() <= query.time_ms() &&
                             query.time_ms() < view.drop().time_ms() &&
                             !state.timeline().IsAmbiguous(query.time_ms());
-    if (query.lists_views() || is_at_time || view.id() == query.view_id()) {
+    if (!view.has_inheritance() &&
+        (query.lists_views() || is_at_time || view.id() == query.view_id())) {
       *fields.add_views() = view;
     }
   });

@@ -18,6 +18,8 @@ struct Change {
   // Set in the first change that a transaction with a restorable drop makes at its new position.
   // It is not stored: the leader logs a view before this change (S67).
   std::shared_ptr<const pb::Undo> undo = nullptr;
+  // Set at the leader for a flush: the parts that are no longer resident. It is not stored.
+  std::vector<PartPointer> flushed = {};
 };
 
 // Appends `change` as an embedded pb::Change.

@@ -123,8 +123,8 @@ Task<Checkpointer::ScanMap> Checkpointer::ScanLargeSnapshots() {
     Scan& scan = scans[{shard->namespace_name(), shard->term()}];
     scan.first_sequence = std::max<uint64_t>(session_.writer().GetAppendedPosition(), 1) - 1;
     scan.parts.reserve(shard->state().parts().size() + parts_per_step);
-    co_await ScanParts(runtime_, shard->state(), parts_per_step, Duration::zero(),
-                       [&](const PartPointer& part) { scan.parts.push_back(part); });
+    co_await ScanResidentParts(runtime_, shard->state(), parts_per_step, Duration::zero(),
+                               [&](const PartPointer& part) { scan.parts.push_back(part); });
     co_await Sleep(runtime_, Duration::zero());
   }
   co_return scans;
@@ -147,6 +147,10 @@ CheckpointInput Checkpointer::CaptureInput(ScanMap scans) {
       input.snapshots[key] = shard.state().TakeSnapshot();
     }
   };
+  for (const auto& [key, shard] : session_.TakeEditedTerms()) {  // No delta can hold an edit.
+    scans.erase(key);
+    capture(*shard);
+  }
   for (const ShardLeaderPointer& shard : session_.TakeAdoptedTerms()) {
     if (shard->is_partial()) {
       runtime_.Count<"node.continued_terms">();
@@ -184,7 +188,9 @@ void Checkpointer::CaptureSummaries(CheckpointInput& input) {
   }
   for (const TermKey& key : std::views::keys(input.snapshots)) {
     unindexed_names_.erase(key);
-    if (listed_terms_.at(key)->state().EstimateEncodedBytes() >= tuning_.log.min_summarized_bytes) {
+    if (const NamespaceState& state = listed_terms_.at(key)->state();
+        state.EstimateEncodedBytes() >= tuning_.log.min_summarized_bytes &&
+        state.part_table().runs().empty()) {
       unindexed_names_.try_emplace(key);
     }
   }
@@ -224,7 +230,8 @@ bool Checkpointer::NeedsSnapshot(const ShardLeader& shard, bool is_full) const {
   }
   const size_t snapshot_bytes = state.EstimateEncodedBytes();
   return IsSnapshotDue(*term, snapshot_bytes, tuning_.log) ||
-         (term->summary().empty() && snapshot_bytes >= tuning_.log.min_summarized_bytes);
+         (term->summary().empty() && state.part_table().runs().empty() &&
+          snapshot_bytes >= tuning_.log.min_summarized_bytes);
 }
 
 Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {

@@ -22,9 +22,30 @@ Task<bool> PurgeStep(Runtime& runtime, LogSession& session, RetentionClock& rete
   if (shard == nullptr || shard->is_partial() || !shard->state().part_table().has_drops()) {
     co_return false;
   }
-  Change change = shard->CreateChange();
-  change.header.set_time_ms(retention.CreateTimestampMs());
-  PlanPurge(shard->state().part_table(), session.tuning().max_parts_per_change, step_bytes, change);
+  const PartTable& table = shard->state().part_table();
+  BlockSet blocks(&session.GetCatalogCache());
+  Change change;
+  while (table.has_drops()) {
+    change = shard->CreateChange();
+    change.header.set_time_ms(retention.CreateTimestampMs());
+    PurgeProgress progress =
+        PlanPurge(table, shard->catalog_work().purge, session.tuning().max_parts_per_change,
+                  step_bytes, blocks, change);
+    if (blocks.is_complete()) {
+      shard->catalog_work().purge = std::move(progress);
+      break;
+    }
+    change = {};
+    if (!(co_await session.ReadMissingBlocks(*shard, blocks, kNoDeadline)).ok()) {
+      co_await Sleep(runtime,
+                     session.tuning().maintenance_interval);  // Reads and fsck report damage.
+      co_return true;
+    }
+  }
+  if (change.removed.empty() && !change.header.has_drop_list()) {
+    co_await Sleep(runtime, Duration::zero());
+    co_return true;
+  }
   runtime.Count<"node.parts_purged">(change.removed.size());
   const uint64_t position = session.Append({.changes = {std::move(change)}});
   std::ignore = co_await session.writer().WaitUntilEffective(position, kNoDeadline);

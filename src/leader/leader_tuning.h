@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "catalog/catalog_options.h"
 #include "catalog/receipt_run_options.h"
 #include "log/log_options.h"
 #include "runtime/runtime.h"
@@ -20,10 +21,24 @@ struct ReceiptTuning {
   ReceiptRunOptions runs;
 };
 
+// See journal/catalog-runs.md.
+struct CatalogTuning {
+  // A shard is flushed once its resident parts take this much memory, and the largest shards once
+  // those of the whole log take `max_resident_bytes`. Flushing bounds a leader's memory. It is off
+  // until erasure, fsck and repair work on runs.
+  size_t flush_bytes = SIZE_MAX;
+  size_t max_resident_bytes = SIZE_MAX;
+  size_t max_flush_bytes = size_t{32} << 20;  // More are flushed in steps.
+  size_t cache_bytes = size_t{192} << 20;
+  CatalogRunOptions runs;
+  CompactionOptions compaction;
+};
+
 // See NodeTuning.
 struct LeaderTuning {
   LogOptions log;
   ReceiptTuning receipts;
+  CatalogTuning catalog;
 
   // A busy leader answers a release request in its head after this delay, unless it is withdrawn.
   // So one writer's lost packets do not move a table that hundreds of nodes write. A shard that

@@ -8,6 +8,7 @@
 #include "base/names.h"
 #include "catalog/lookup.h"
 #include "catalog/queries.h"
+#include "catalog/run_inheritance.h"
 #include "catalog/shard_map.h"
 #include "catalog/view_parts.h"
 #include "runtime/combinators.h"
@@ -33,10 +34,12 @@ void AddClockState(const PoolAccess& pool, const RetentionClock& clock, const Sh
 }  // namespace
 
 LogSession::LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionClock& retention,
-                       LogTailCache& tails, LogId log, Revision<pb::Head> head, Epoch min_epoch)
+                       LogTailCache& tails, CatalogReader& catalog_reader, LogId log,
+                       Revision<pb::Head> head, Epoch min_epoch)
     : pool_(pool),
       tuning_(tuning),
       retention_(retention),
+      catalog_reader_(catalog_reader),
       min_epoch_(min_epoch),
       writer_(pool, log, tuning.log),
       head_(pool, writer_, tuning.log, std::move(head),
@@ -73,10 +76,18 @@ void LogSession::Adopt(ShardReplica replica, uint64_t term) {
 void LogSession::StartMaintenance(const ShardLeader& shard) {
   erasure_.RecordAdoption(shard, min_epoch_);
   RequestCheckpoint();
+  if (!shard.is_partial()) {
+    flushable_bytes_ += shard.state().part_table().flushable_bytes();
+  }
+  if (!shard.state().part_table().runs().empty() ||
+      shard.state().part_table().IsFlushDue(tuning_.catalog.flush_bytes)) {
+    catalog_shards_.insert(shard.id());
+  }
   if (shard.state().part_table().has_drops()) {
     purged_shards_.insert(shard.id());
   }
-  if (!shard.views().table().empty() || HasRetainedParts(shard.state().part_table())) {
+  if (!shard.views().table().empty() || HasRetainedParts(shard.state().part_table()) ||
+      HasFormerRuns(shard.state().part_table())) {
     viewed_shards_.insert(shard.id());
   }
 }
@@ -192,7 +203,7 @@ Task<Status> LogSession::WaitUntilIdle(TimePoint deadline) {
 Task<> LogSession::RunLargeAppend(std::move_only_function<Record()> plan) {
   runtime_.Count<"node.large_appends">();
   Record record = co_await RunOnWorker(runtime_, std::move(plan));
-  if (!writer_.is_ended()) {
+  if (!writer_.is_ended() && !record.changes.empty()) {
     large_append_phase_ = LargeAppendPhase::kAppending;
     writer_.CloseOpenBatch();  // Its records would otherwise take effect only with this one (S5).
     writer_.BeginRecord(std::move(record.payload));
@@ -229,7 +240,17 @@ void LogSession::ApplyChange(const Change& change, const pb::Slot& slot) {
   if (!shard.control().IsPlain() && !shard.control().IsSoleShard()) {  // S91
     writer_.DelayEffect(slot.sequence() + 1, runtime_.GetTime() + kCommitWait);
   }
+  const PartTable& table = shard.state().part_table();
+  const size_t previous_bytes = table.flushable_bytes();
   shard.Apply(change, slot, writer_.effective_position());
+  flushable_bytes_ += shard.is_partial() ? 0 : table.flushable_bytes() - previous_bytes;
+  if (change.header.has_catalog_edit()) {
+    edited_terms_.emplace(TermKey(shard.namespace_name(), shard.term()), entry);
+    viewed_shards_.insert(shard.id());  // It may have former runs.
+  }
+  if (change.header.has_catalog_edit() || table.IsFlushDue(tuning_.catalog.flush_bytes)) {
+    catalog_shards_.insert(shard.id());
+  }
   if (change.header.is_relocation()) {
     shard.views().table().Apply(change, runtime_.GetTime());
     if (!shard.views().table().empty()) {
@@ -250,15 +271,32 @@ void LogSession::CompleteSlot(const pb::Slot& slot) {
   *std::exchange(open_attempt_id_, std::make_shared<std::string>()) = slot.attempt_id();
 }
 
+Task<Status> LogSession::ReadMissingBlocks(const ShardLeader& shard, BlockSet& blocks,
+                                           TimePoint deadline) {
+  Status status = co_await catalog_reader_.ReadMissingBlocks(blocks, deadline);
+  if (status.code() == StatusCode::kMissingObject) {  // A successor may have replaced the run.
+    runtime_.Count<"catalog.absent_runs">();
+    status = co_await head_.ProveOpen(deadline);
+  }
+  if (status.ok() && !CanAppend(shard.id())) {
+    status = co_await WaitUntilIdle(deadline);
+  }
+  co_return Find(shard.id()).get() == &shard
+      ? status
+      : MakeError(StatusCode::kUnavailable, "the leader has changed");
+}
+
 Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& request,
                                   TimePoint deadline, PartPointer* shared_part) {
   shard->RecordUse(runtime_.GetTime());
   shard->control().RecordDecisions(request);
   const uint64_t receive_time_ms = request.has_view_query() ? retention().CreateTimestampMs() : 0;
+  BlockSet blocks(&GetCatalogCache());
   if (shard->is_partial() && !request.has_history()) {
     Status status = co_await part_loader_.LoadNames(shard, GetResolvedNames(request), deadline);
     if (status.ok() && request.resolve().has_version() && !shard->views().table().empty() &&
-        FindCurrentPart(shard->state(), request.resolve()) == nullptr) {  // It may be retained.
+        FindCurrentPart(shard->state(), request.resolve(), blocks) ==
+            nullptr) {  // It may be retained.
       status = co_await part_loader_.LoadNames(shard, std::nullopt, deadline);
     }
     if (!status.ok() || Find(shard->id()) != shard) {
@@ -279,7 +317,14 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
     }
   }
   const pb::Request::Resolve& resolve = request.resolve();
-  auto [reply, part, position, needs_proof] = shard->AnswerUnproven(request);
+
+  ShardLeader::Answer answer = shard->AnswerUnproven(request, blocks);
+  for (; !blocks.is_complete(); answer = shard->AnswerUnproven(request, blocks)) {
+    if (const Status status = co_await ReadMissingBlocks(*shard, blocks, deadline); !status.ok()) {
+      co_return MakeErrorReply(status);
+    }
+  }
+  auto& [reply, part, position, needs_proof] = answer;
   shard->load().RecordQuery(request, reply);
   // S43: a reader of the store sees the records of different logs in the order of their effect.
   if (request.cut().round() == pb::CutRequest::COLLECT) {

@@ -15,6 +15,7 @@
 #include "log/checkpoint.h"
 #include "log/head_monitor.h"
 #include "log/log_writer.h"
+#include "replica/catalog_reader.h"
 
 namespace deed {
 
@@ -22,7 +23,8 @@ namespace deed {
 class LogSession {
  public:
   LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionClock& retention,
-             LogTailCache& tails, LogId log, Revision<pb::Head> head, Epoch min_epoch);
+             LogTailCache& tails, CatalogReader& catalog_reader, LogId log, Revision<pb::Head> head,
+             Epoch min_epoch);
 
   // Returns null unless the shard is being served.
   ShardLeaderPointer Find(const ShardId& id) const;
@@ -43,10 +45,15 @@ class LogSession {
   // Runs `plan`, which owns views of the `frozen` shards, on a worker thread, and appends its
   // record in steps, so that the node keeps answering pings. Meanwhile the leader is busy. Its
   // other shards are read throughout, and changed until the first step. Requires that it is not
-  // busy.
+  // busy. The record may be empty.
   void StartLargeAppend(std::set<ShardId> frozen, std::move_only_function<Record()> plan);
   bool is_busy() const { return large_append_phase_ != LargeAppendPhase::kNone; }
   Task<Status> WaitUntilIdle(TimePoint deadline);
+
+  // Reads the blocks that a search of `shard` has lacked (S114). After a success, the session
+  // serves the shard and can append to it, until the caller suspends.
+  Task<Status> ReadMissingBlocks(const ShardLeader& shard, BlockSet& blocks, TimePoint deadline);
+  CatalogCache& GetCatalogCache() { return catalog_reader_.cache(); }
 
   // Returns a view of the current position of `shard`, without an id and a lease.
   pb::View CreateView(const ShardLeader& shard) const;
@@ -102,6 +109,10 @@ class LogSession {
 
   // Returns the terms adopted since the previous call, including those already released.
   std::vector<ShardLeaderPointer> TakeAdoptedTerms();
+  // Returns the terms that have had a catalog edit since the previous call.
+  std::map<TermKey, ShardLeaderPointer> TakeEditedTerms() {
+    return std::exchange(edited_terms_, {});
+  }
   // Lets a checkpoint follow soon, because the set of terms has changed.
   void RequestCheckpoint() {
     first_adoption_time_ = std::min(first_adoption_time_, runtime_.GetTime());
@@ -118,6 +129,9 @@ class LogSession {
   std::set<ShardId>& purged_shards() { return purged_shards_; }
   // Includes the shards that have views or retained parts (S65). The caller erases the others.
   std::set<ShardId>& viewed_shards() { return viewed_shards_; }
+  // Includes the shards that may need a flush or a compaction. The caller erases the others.
+  std::set<ShardId>& catalog_shards() { return catalog_shards_; }
+  size_t flushable_bytes() const { return flushable_bytes_; }  // Of all shards.
   PartLoader& part_loader() { return part_loader_; }
   const LeaderTuning& tuning() const { return tuning_; }
   LogId log() const { return writer_.log(); }
@@ -145,6 +159,7 @@ class LogSession {
   Runtime& runtime_ = pool_.runtime;
   const LeaderTuning tuning_;
   RetentionClock& retention_;
+  CatalogReader& catalog_reader_;
   Epoch min_epoch_;
   std::multiset<Epoch> active_pins_;
   bool is_stopped_ = false;
@@ -165,6 +180,9 @@ class LogSession {
   TimePoint first_adoption_time_ = kNoDeadline;
   std::set<ShardId> purged_shards_;
   std::set<ShardId> viewed_shards_;
+  std::set<ShardId> catalog_shards_;
+  std::map<TermKey, ShardLeaderPointer> edited_terms_;
+  size_t flushable_bytes_ = 0;
   uint64_t forgotten_release_position_ = 0;  // The greatest.
   std::map<ShardId, pb::Route> successors_;  // Of the newest released term of each shard.
   // The terms whose release request in the head is being checked.

@@ -9,6 +9,7 @@
 #include "base/logging.h"
 #include "base/names.h"
 #include "format/keys.h"
+#include "leader/catalog_maintainer.h"
 #include "leader/drop_purger.h"
 #include "leader/view_maintainer.h"
 #include "log/fork_resolution.h"
@@ -52,6 +53,14 @@ OwnLog::OwnLog(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& i
       witnesses_(witnesses),
       tasks_(runtime_) {}
 
+OwnLog::~OwnLog() = default;
+
+void OwnLog::StartCatalogMaintenance(ReferenceSource& references) {
+  catalog_maintainer_ = std::make_unique<CatalogMaintainer>(pool_, tuning_, identity_.mode, *this,
+                                                            references, catalog_reader_);
+  catalog_maintainer_->Start();
+}
+
 SessionPointer OwnLog::GetSession() const {
   return session_ != nullptr && session_->IsServing() ? session_ : nullptr;
 }
@@ -88,6 +97,9 @@ Task<bool> OwnLog::RewriteDamagedCheckpoint(TimePoint deadline) {
 }
 
 Task<> OwnLog::Close(TimePoint deadline) {
+  if (catalog_maintainer_ != nullptr) {
+    co_await catalog_maintainer_->Finish(runtime_.GetTime() + (deadline - runtime_.GetTime()) / 4);
+  }
   is_closed_ = true;
   changed_.NotifyAll();
   co_await FinishLog(session_, deadline);
@@ -207,8 +219,8 @@ Task<Status> OwnLog::OpenLog() {
   if (const std::optional<size_t> rejected_bytes = pool_.controller->GetRejectedBodyBytes()) {
     tuning.log.FitBelow(*rejected_bytes);
   }
-  session_ = std::make_shared<LogSession>(pool_, tuning, retention_, tails_, log, std::move(head),
-                                          epochs_.epoch());
+  session_ = std::make_shared<LogSession>(pool_, tuning, retention_, tails_, catalog_reader_, log,
+                                          std::move(head), epochs_.epoch());
   session_->head().WatchMemberShard(
       GetMemberShardKey(GetMemberShardIndex(identity_.server_id, settings_.member_shard_count())));
   checkpointer_ = std::make_shared<Checkpointer>(pool_, *session_, epochs_, holds_);

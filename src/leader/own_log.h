@@ -12,12 +12,18 @@ namespace deed {
 
 class WitnessQuery;
 
+class CatalogMaintainer;
+
 // The life cycle of this node's log: opens it, maintains it, and opens another after a seal (S9).
 class OwnLog {
  public:
   OwnLog(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
          const LeaderTuning& tuning, RetentionClock& retention, EpochTracker& epochs,
          HoldTable& holds, LogTailCache& tails, WitnessQuery& witnesses);
+  ~OwnLog();
+
+  // A node that writes calls it once, before catalog_maintainer().
+  void StartCatalogMaintenance(ReferenceSource& references);
 
   // Returns the session of the open log, or null.
   SessionPointer GetSession() const;
@@ -39,6 +45,9 @@ class OwnLog {
   // Checkpoints and seals the log, and opens no other.
   Task<> Close(TimePoint deadline);
 
+  CatalogReader& catalog_reader() { return catalog_reader_; }
+  CatalogMaintainer& catalog_maintainer() { return *catalog_maintainer_; }
+
  private:
   Task<> Run();
   Task<> FinishLog(SessionPointer session, TimePoint deadline);
@@ -58,6 +67,7 @@ class OwnLog {
   HoldTable& holds_;
   LogTailCache& tails_;
   WitnessQuery& witnesses_;
+  CatalogReader catalog_reader_{pool_, tuning_.catalog.cache_bytes};
   LogSelector selector_{pool_, identity_, tuning_};
   SessionPointer session_;
   std::shared_ptr<Checkpointer> checkpointer_;
@@ -67,6 +77,7 @@ class OwnLog {
   bool is_replacing_log_ = false;
   Condition changed_;
   TaskScope tasks_;
+  std::unique_ptr<CatalogMaintainer> catalog_maintainer_;
 };
 
 }  // namespace deed

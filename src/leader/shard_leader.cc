@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/lookup.h"
 #include "catalog/queries.h"
 #include "gc/pool_periods.h"
 
@@ -45,7 +46,8 @@ std::shared_ptr<ChangeTap> ShardLeader::OpenTap(size_t max_part_count) {
   return tap;
 }
 
-ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request) const {
+ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request,
+                                                BlockSet& blocks) const {
   const pb::Request::Resolve& resolve = request.resolve();
   Answer answer{.position = appended_position()};
   if (std::optional<pb::Reply> reply = control_.InterceptRead(request, state())) {
@@ -53,31 +55,32 @@ ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request) cons
     // The caller acts on these only after another read.
     answer.needs_proof =
         answer.reply.code() == pb::Reply::OK && request.cut().round() == pb::CutRequest::VERIFY;
-    if (request.has_lookup()) {  // S64
-      answer.needs_proof = true;
-      answer.position = 0;
-      for (const pb::LookupRequest::Entry& entry : request.lookup().entries()) {
-        answer.position = std::max(answer.position, GetUnprovenPosition(entry.name()));
-      }
+    return answer;
+  }
+  if (request.has_lookup()) {  // S64
+    answer.reply = AnswerLookup(state(), control_, request.lookup(), blocks);
+    answer.position = 0;
+    for (const pb::LookupRequest::Entry& entry : request.lookup().entries()) {
+      answer.position = std::max(answer.position, GetUnprovenPosition(entry.name()));
     }
     return answer;
   }
   if (request.has_list()) {
-    answer.reply = AnswerListing(request.list());
+    answer.reply = AnswerListing(request.list(), blocks);
     return answer;
   }
   if (request.has_resolve()) {
-    answer.part = FindCurrentPart(state(), resolve);
+    answer.part = FindCurrentPart(state(), resolve, blocks);
     answer.position = unproven_edits_.GetLastPosition(resolve.name());
   }
   if (answer.part == nullptr && resolve.has_version()) {
-    answer.part = FindReferencedPart(state(), resolve);
+    answer.part = FindReferencedPart(state(), resolve, blocks);
     answer.position = answer.part == nullptr ? answer.position : appended_position();
   }
   answer.reply =
       answer.part != nullptr
           ? MakeReply(pb::Reply::OK)
-          : AnswerQuery(state(), request, retention_.GetMinRemovalTimeMs(adoption_time_));
+          : AnswerQuery(state(), request, retention_.GetMinRemovalTimeMs(adoption_time_), blocks);
   if (answer.reply.has_removal_slot()) {
     answer.part = recent_removals_.Find(resolve.name(), resolve.version(),
                                         answer.reply.removal_slot().sequence());
@@ -85,12 +88,12 @@ ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request) cons
   return answer;
 }
 
-pb::Reply ShardLeader::AnswerListing(const pb::Request::List& list) const {
+pb::Reply ShardLeader::AnswerListing(const pb::Request::List& list, BlockSet& blocks) const {
   if (list.has_max_time_ms()) {  // The recent removals lack the times of their transactions.
-    return AnswerList(state(), list, {GetMinHistoryTimeMs()});
+    return AnswerList(state(), list, {GetMinHistoryTimeMs()}, blocks);
   }
-  pb::Reply reply =
-      AnswerList(state(), list, {GetMinHistoryTimeMs(), recent_removals_.max_uncached_position()});
+  pb::Reply reply = AnswerList(
+      state(), list, {GetMinHistoryTimeMs(), recent_removals_.max_uncached_position()}, blocks);
   if (reply.has_listing() && !reply.listing().is_from_view()) {
     RemovedEntries entries(list);
     recent_removals_.CollectPartsAt(reply.listing().position().index(), entries);

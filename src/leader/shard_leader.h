@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "catalog/purge_plan.h"
 #include "format/peer.pb.h"
 #include "leader/change_tap.h"
 #include "leader/claim_lease.h"
@@ -32,6 +33,17 @@ class ShardLeader {
     bool needs_proof = true;
   };
 
+  // The state of the background work on the shard's parts.
+  struct CatalogWork {
+    bool has_prefetched = false;
+    bool is_flushing = false;
+    // The runs have all that the shard had at this `change_count`.
+    std::optional<uint64_t> flushed_change_count;
+    std::set<uint64_t> busy_tiers;  // The newest tier of each running compaction.
+    Condition compaction_ended;
+    PurgeProgress purge;
+  };
+
   // Promotes `replica`.
   ShardLeader(ShardReplica replica, uint64_t term, RetentionClock& retention, TimePoint now);
 
@@ -41,7 +53,7 @@ class ShardLeader {
   void Apply(const Change& change, const pb::Slot& slot, uint64_t effective_position);
   // See ReceiptTable::CompleteSlot.
   void CompleteSlot(const pb::Slot& slot) { replica_.CompleteSlot(slot); }
-  Answer AnswerUnproven(const pb::Request& request) const;
+  Answer AnswerUnproven(const pb::Request& request, BlockSet& blocks) const;
   // Returns true if `reply` is a page that holds without a proof (S15).
   bool IsProvenPage(const pb::Request& request, const pb::Reply& reply) const;
   // Records that the proof of `reply` has succeeded.
@@ -55,6 +67,8 @@ class ShardLeader {
   // Replaces any earlier tap. The leader fills it for as long as the caller holds it.
   std::shared_ptr<ChangeTap> OpenTap(size_t max_part_count);
 
+  // A listing of a position that has ended before this time has expired.
+  uint64_t GetMinHistoryTimeMs() const;
   // Forgets the replaced versions whose retention period has ended.
   void ExpireRemovals();
   // Forgets the cached manifests of removed parts, which an erasure has deleted from the store.
@@ -95,6 +109,7 @@ class ShardLeader {
     return part.GetFields().GetBoundIndex() <= snapshot_index_;
   }
 
+  CatalogWork& catalog_work() { return catalog_work_; }
   LoadMeter& load() { return load_; }
   ShardControl& control() { return control_; }
   const ShardControl& control() const { return control_; }
@@ -128,8 +143,7 @@ class ShardLeader {
   TimePoint last_peer_request_time() const { return last_peer_request_time_; }
 
  private:
-  pb::Reply AnswerListing(const pb::Request::List& list) const;
-  uint64_t GetMinHistoryTimeMs() const;
+  pb::Reply AnswerListing(const pb::Request::List& list, BlockSet& blocks) const;
 
   ShardReplica replica_;
   RetentionClock& retention_;
@@ -144,6 +158,7 @@ class ShardLeader {
   ClaimLease claim_lease_{state()};
   std::set<uint64_t> active_try_ids_;
   LoadMeter load_;
+  CatalogWork catalog_work_;
   uint64_t snapshot_index_ = 0;
   UnprovenEdits unproven_edits_;
   std::weak_ptr<ChangeTap> tap_;

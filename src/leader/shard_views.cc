@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "catalog/internal_parts.h"
+#include "catalog/part_cursor.h"
+#include "catalog/run_inheritance.h"
 #include "catalog/view_parts.h"
 
 namespace deed {
@@ -34,14 +36,16 @@ std::vector<PartPointer> ShardViews::PlanExpiry(TimePoint now, uint64_t erasure_
     started_erasure_number_ = erasure_request_number;
     sweep_start_.reset();
     is_sweep_due_ = true;
-    if (HasRetainedParts(state_.part_table()) || state_.part_table().has_drops()) {
+    if (HasRetainedParts(state_.part_table()) || HasFormerRuns(state_.part_table()) ||
+        state_.part_table().has_drops()) {
       min_index = state_.last_index();
     }
   }
   return table_.FindEndedViews(now, min_index, erasure_view_epoch);
 }
 
-ShardViews::SweepStep ShardViews::PlanSweep(size_t max_part_count, size_t max_bytes) {
+ShardViews::SweepStep ShardViews::PlanSweep(size_t max_part_count, size_t max_bytes,
+                                            BlockSet& blocks) {
   is_sweep_due_ = table_.TakeHasEndedView() || is_sweep_due_;
   if (!sweep_start_ && std::exchange(is_sweep_due_, false)) {
     sweep_start_ = kRetainedPrefix;
@@ -50,29 +54,41 @@ ShardViews::SweepStep ShardViews::PlanSweep(size_t max_part_count, size_t max_by
   if (!sweep_start_) {
     return step;
   }
-  for (auto entry = state_.parts().lower_bound(*sweep_start_);
-       entry != state_.parts().end() && IsRetainedName(entry->first); ++entry) {
-    const PartPointer& part = entry->second;
-    if (step.visited_count == kMaxVisitedCount || step.removed.size() >= max_part_count ||
+  const PartTable& parts = state_.part_table();
+  PartCursor cursor(parts, {.prefix = std::string(kRetainedPrefix), .needs_contents = false},
+                    blocks);
+  cursor.SeekTo(*sweep_start_);
+  std::optional<std::string> next_start;
+  for (size_t found_count = 0; cursor.Advance(); ++step.visited_count) {
+    if (step.visited_count == kMaxVisitedCount || found_count >= max_part_count ||
         step.removed_bytes >= max_bytes) {
-      sweep_start_ = part->name();
-      return step;
+      next_start = cursor.GetName();
+      break;
     }
-    ++step.visited_count;
-    if (const RetainedName retained = RetainedName::Parse(part->name());
-        !table_.Contains(*part, retained.name, retained.removal_position)) {
-      step.removed.push_back(part);
-      step.removed_bytes += part->bytes().size();
+    const PartPointer& part = cursor.part();
+    if (const RetainedName retained = RetainedName::Parse(cursor.GetName());
+        part != nullptr && !table_.Contains(*part, retained.name, retained.removal_position)) {
+      ++found_count;
+      if (PartPointer whole = parts.Find(part->name(), blocks)) {
+        step.removed_bytes += whole->bytes().size();
+        step.removed.push_back(std::move(whole));
+      }
     }
   }
-  sweep_start_.reset();
-  finished_erasure_number_ = started_erasure_number_;
+  if (!blocks.is_complete()) {
+    return {};
+  }
+  sweep_start_ = std::move(next_start);
+  if (!sweep_start_) {
+    finished_erasure_number_ = started_erasure_number_;
+  }
   return step;
 }
 
 bool ShardViews::IsErased(uint64_t erasure_request_number) const {
   return finished_erasure_number_ >= erasure_request_number ||
-         (!HasRetainedParts(state_.part_table()) && !state_.part_table().has_drops());
+         (!HasRetainedParts(state_.part_table()) && !HasFormerRuns(state_.part_table()) &&
+          !state_.part_table().has_drops());
 }
 
 }  // namespace deed

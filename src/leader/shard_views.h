@@ -35,7 +35,8 @@ class ShardViews {
                                       uint64_t erasure_view_epoch);
 
   // Continues the search for retained parts that no view contains. The caller removes them.
-  SweepStep PlanSweep(size_t max_part_count, size_t max_bytes);
+  // The step is empty if `blocks` is incomplete.
+  SweepStep PlanSweep(size_t max_part_count, size_t max_bytes, BlockSet& blocks);
 
   // Returns true if no part that was removed before that erasure request is or will be retained.
   bool IsErased(uint64_t erasure_request_number) const;

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "catalog/run_inheritance.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -36,7 +37,7 @@ class ViewMaintainer {
         if (session_.is_busy()) {
           std::ignore = co_await session_.WaitUntilIdle(kNoDeadline);
         }
-        is_sweeping = RunStep(id) || is_sweeping;
+        is_sweeping = co_await RunStep(id) || is_sweeping;
         if (unproven_bytes_ >= session_.tuning().purge_step_bytes ||
             visited_count_ >= kVisitedCountPerPause) {
           co_await Pause();
@@ -48,27 +49,53 @@ class ViewMaintainer {
 
  private:
   // Returns true if the shard needs another step.
-  bool RunStep(const ShardId& id) {
+  Task<bool> RunStep(ShardId id) {
     const ShardLeaderPointer shard = session_.Find(id);
     if (shard == nullptr || shard->is_partial()) {
       session_.viewed_shards().erase(id);  // Its adoption or the end of its load enters it again.
-      return false;
+      co_return false;
     }
     ShardViews& views = shard->views();
     const std::vector<PartPointer> ended = views.PlanExpiry(
         runtime_.GetTime(), epochs_.erasure_request_number(), epochs_.erasure_view_epoch());
     runtime_.Count<"view.expired">(ended.size());
     AppendRemoval(*shard, ended);
-    const ShardViews::SweepStep step =
-        views.PlanSweep(session_.tuning().max_parts_per_change, session_.tuning().purge_step_bytes);
+    ExpireFormerRuns(*shard);
+    BlockSet blocks(&session_.GetCatalogCache());
+    const auto plan_sweep = [&] {
+      return views.PlanSweep(session_.tuning().max_parts_per_change,
+                             session_.tuning().purge_step_bytes, blocks);
+    };
+    ShardViews::SweepStep step = plan_sweep();
+    for (; !blocks.is_complete(); step = plan_sweep()) {
+      if (!(co_await session_.ReadMissingBlocks(*shard, blocks, kNoDeadline)).ok()) {
+        co_return false;  // The next pass tries again. Reads and fsck report damage.
+      }
+    }
     runtime_.Count<"view.swept_parts">(step.removed.size());
     AppendRemoval(*shard, step.removed);
     unproven_bytes_ += step.removed_bytes;
     visited_count_ += step.visited_count;
-    if (views.table().empty() && !views.is_sweeping()) {
+    if (views.table().empty() && !views.is_sweeping() &&
+        !HasFormerRuns(shard->state().part_table())) {
       session_.viewed_shards().erase(id);
     }
-    return views.is_sweeping();
+    co_return views.is_sweeping();
+  }
+
+  // S117. An erasure ends the retention period, like that of the removals in segments.
+  void ExpireFormerRuns(const ShardLeader& shard) {
+    const PartTable& table = shard.state().part_table();
+    while (const std::optional<pb::FormerRuns> former = FindOldestFormerRuns(table)) {
+      if ((former->time_ms() >= shard.GetMinHistoryTimeMs() && erasure_request_number_ == 0) ||
+          shard.views().table().HasLeaseBelow(former->position())) {
+        return;
+      }
+      runtime_.Count<"catalog.expired_former_runs">();
+      Change change = shard.CreateChange();
+      PlanFormerRunsExpiry(table, change);
+      position_ = session_.Append({.changes = {std::move(change)}});
+    }
   }
 
   void AppendRemoval(const ShardLeader& shard, const std::vector<PartPointer>& parts) {

@@ -45,10 +45,16 @@ Result<pb::Reply> PlanOpening(LogSession& session, ShardLeader& shard, const pb:
   return reply;
 }
 
-pb::Reply PlanRenewalOrRelease(LogSession& session, ShardLeader& shard, const pb::ViewStep& step,
-                               Change& change) {
+pb::Reply PlanLaterStep(LogSession& session, ShardLeader& shard, const pb::ViewStep& step,
+                        Change& change) {
   pb::Reply reply = MakeReply(pb::Reply::OK);
-  if (const ViewTable::Entry* entry = shard.views().table().FindLease(step.id())) {
+  if (step.action() == pb::ViewStep::FIND_INHERITED) {
+    // S117: until its resolution, the source can still open a view of an earlier position.
+    if (shard.control().locks().Find(step.inheritance().try_id()) != nullptr ||
+        shard.views().table().HasLeaseBelow(step.inheritance().max_source_index() + 1)) {
+      reply.mutable_shard()->add_views();
+    }
+  } else if (const ViewTable::Entry* entry = shard.views().table().FindLease(step.id())) {
     pb::View& view = *reply.mutable_shard()->add_views() = entry->view;
     change.removed.push_back(entry->part);
     if (step.action() == pb::ViewStep::RENEW) {
@@ -72,7 +78,7 @@ Task<Result<pb::Reply>> ServeViewRequest(LogSession& session, ShardLeaderPointer
   DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,
                            step.action() == pb::ViewStep::OPEN
                                ? PlanOpening(session, *shard, request, change)
-                               : Result(PlanRenewalOrRelease(session, *shard, step, change)));
+                               : Result(PlanLaterStep(session, *shard, step, change)));
   if (reply.code() != pb::Reply::OK) {
     co_return reply;
   }

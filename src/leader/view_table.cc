@@ -47,6 +47,9 @@ void ViewTable::Apply(const Change& change, TimePoint now) {
 }
 
 void ViewTable::Add(Entry entry) {
+  if (entry.view.has_inheritance()) {
+    entry.expiry_time = kNoDeadline;
+  }
   min_expiry_time_ = std::min(min_expiry_time_, entry.expiry_time);
   if (entry.view.has_drop()) {
     const uint64_t position = entry.view.drop().position();

@@ -38,10 +38,16 @@ class ViewTable {
   // `min_index` and whose epoch is below `min_epoch`. The caller must append their removal.
   std::vector<PartPointer> FindEndedViews(TimePoint now, uint64_t min_index, uint64_t min_epoch);
 
+  // Returns true if a view of all names has a position below `index`.
+  bool HasLeaseBelow(uint64_t index) const {
+    return !leased_indexes_.empty() && *leased_indexes_.begin() < index;
+  }
+
   // Returns true if a view has ended since the previous call.
   bool TakeHasEndedView() { return std::exchange(has_ended_view_, false); }
 
   bool empty() const { return leases_.empty() && drops_.empty(); }
+  const std::map<std::string, Entry>& leases() const { return leases_; }
   size_t lease_count() const { return leases_.size(); }
   // No view expires before this time.
   TimePoint min_expiry_time() const { return min_expiry_time_; }

@@ -50,6 +50,16 @@ void ReferenceDeltas::AddChange(const pb::Change& change) {
   for (const pb::ReceiptRun& run : change.receipt_edit().added_runs()) {
     AddSpan(run.span(), 1);
   }
+  for (const pb::CatalogRun& run : change.catalog_edit().removed_runs()) {
+    for (const pb::Span& copy : run.copies()) {
+      AddSpan(copy, -1);
+    }
+  }
+  for (const pb::CatalogRun& run : change.catalog_edit().added_runs()) {
+    for (const pb::Span& copy : run.copies()) {
+      AddSpan(copy, 1);
+    }
+  }
   for (const pb::Part& part : change.removed()) {
     AddContent(part.content(), -1);
   }

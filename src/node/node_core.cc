@@ -63,11 +63,6 @@ Task<Result<ResolvedParts>> ResolveAtRevision(NodeComponents& node, ResolveReque
   co_return parts;
 }
 
-size_t CountRetainedParts(const PartTable& parts) {
-  return std::distance(parts.map().lower_bound(kRetainedPrefix),
-                       parts.map().lower_bound(GetFirstVisibleName("")));
-}
-
 NodeTuning ApplyOptionsToTuning(const NodeOptions& options, NodeTuning tuning) {
   tuning.leader.log.allows_zonal_fallback = options.allows_zonal_fallback;
   return tuning;
@@ -126,6 +121,7 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   if (options.mode != NodeMode::kReadOnly) {
     DEED_CO_RETURN_IF_ERROR(ValidateName("server id", options.server_id, kMaxServerIdBytes));
     components_->receipt_maintainer.Start();
+    components_->own_log.StartCatalogMaintenance(components_->references);
     components_->intent_resolver.Start();
   }
   if (!options.zone.empty()) {
@@ -212,6 +208,7 @@ Task<> NodeCore::Close(TimePoint deadline) {
   components_->resharding.CancelAll();
   const TimePoint now = components_->runtime.GetTime();
   co_await components_->intent_resolver.Finish(now + (deadline - now) / 4);
+
   co_await components_->receipt_maintainer.Finish(deadline);
   components_->store_monitor.CancelAll();
   TaskScope cleanup(components_->runtime);
@@ -464,12 +461,12 @@ NodeStatus NodeCore::GetStatus() const {
     for (const auto& [id, shard] : session->shards()) {
       status.led_namespaces.push_back(FormatShardName(id.namespace_name()));
       if (!shard->is_partial()) {
-        const PartTable& parts = shard->state().part_table();
+        const PartUsage parts = shard->state().part_table().GetUsage();
         NamespaceUsage& usage =
             status.usage_by_namespace[std::string(GetNamespaceOfShard(id.namespace_name()))];
-        usage.part_count += parts.GetVisibleCount();
-        usage.dropped_part_count += parts.dropped_map().size() + CountRetainedParts(parts);
-        usage.size_bytes += parts.content_bytes();
+        usage.part_count += parts.bound_count;
+        usage.dropped_part_count += parts.dropped_count + parts.retained_count;
+        usage.size_bytes += parts.content_bytes;
       }
     }
   }

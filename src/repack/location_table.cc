@@ -106,6 +106,9 @@ void LocationTable::ReportChange(const SerializedPart& part, SpanChange change) 
 
 void LocationTable::AddPart(const ShardLeader& shard, const PartPointer& part,
                             SpanChange::Cause cause, bool has_new_objects) {
+  if (IsControlName(part->name())) {
+    return;  // Its spans are catalog runs.
+  }
   const ObjectId last_segment = ObjectId::ForSegment(session_.log(), shard.appended_position() - 1);
   for (const SpanFields& span : part->GetSpans()) {
     // A part uses all of a chunk, but a derived part may use only some files of a packed blob.
@@ -136,7 +139,7 @@ void LocationTable::RemovePart(const ShardLeader& shard, const PartPointer& part
 
 Task<> LocationTable::VisitParts(const ShardLeader& shard,
                                  std::function<void(const PartPointer&)> visit) {
-  return ScanParts(runtime_, shard.state(), kPartsPerStep, kStepInterval, std::move(visit));
+  return ScanResidentParts(runtime_, shard.state(), kPartsPerStep, kStepInterval, std::move(visit));
 }
 
 }  // namespace deed

@@ -65,7 +65,7 @@ std::optional<uint64_t> Relocator::AppendRelocation(std::span<const PartReferenc
     const PartPointer& part = references.front().part;
     const ShardLeaderPointer shard = session_.Find(ShardId(namespace_name));
     // S23: the part is still the one whose locations are replaced.
-    if (shard == nullptr || shard->state().FindPart(part->name()) != part ||
+    if (shard == nullptr || shard->state().part_table().FindResident(part->name()) != part ||
         !visited_parts.insert(part.get()).second) {
       continue;
     }

@@ -66,6 +66,7 @@ Task<Status> ReplicaLoader::LoadUntilStable(TimePoint deadline) {
     if (status.ok() && is_binding_fresh && IsUnloaded(binding_.value) &&
         marker_.last_term < GetCurrentTerm(binding_.value).term()) {
       replica_ = std::move(replica);
+      has_state_ = true;
       co_return Status();
     }
     // S11: the load counts only if the binding still lists the same terms.
@@ -86,6 +87,7 @@ Task<Status> ReplicaLoader::LoadUntilStable(TimePoint deadline) {
       continue;  // A complete load needs no summary.
     }
     if (status.code() != StatusCode::kMissingObject) {
+      has_state_ = status.ok();
       co_return status.ok() ? status
                             : AddContext(status, "namespace " + QuoteText(shard_.namespace_name()));
     }

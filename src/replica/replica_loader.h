@@ -46,6 +46,8 @@ class ReplicaLoader {
   // Makes Refresh load the state at the end of `term`. That term must have ended.
   void SetLastTerm(uint64_t term) { last_term_ = term; }
 
+  // Returns false unless the accessors still describe a successful Refresh, maybe a later one.
+  bool has_state() const { return has_state_; }
   const NamespaceState& state() const { return replica_.state(); }
   const BindingRevision& binding() const { return binding_; }
 
@@ -57,7 +59,10 @@ class ReplicaLoader {
   const LogView& GetCurrentView() const { return *current_view_; }
 
   // Moves the replica out. The next Refresh starts over.
-  ShardReplica TakeReplica() { return std::exchange(replica_, ShardReplica(shard_)); }
+  ShardReplica TakeReplica() {
+    has_state_ = false;
+    return std::exchange(replica_, ShardReplica(shard_));
+  }
 
  private:
   using ViewMap = std::map<uint64_t, std::shared_ptr<const LogView>>;  // By term.
@@ -79,6 +84,7 @@ class ReplicaLoader {
   const ShardId shard_;
   bool allows_partial_ = false;
   bool allows_unchecked_end_ = false;
+  bool has_state_ = false;
   std::optional<uint64_t> last_term_;
   BindingRevision binding_;
   std::optional<BindingRevision> verified_binding_;  // Read after the views of the current load.

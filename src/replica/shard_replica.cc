@@ -9,6 +9,29 @@
 
 namespace deed {
 
+namespace {
+
+// After a lost change, a run may have a part with any of the removed names.
+void AddUnknownShadows(pb::SnapshotPiece& piece) {
+  while (piece.removed_parts_size() < piece.removed_names_size()) {
+    piece.add_removed_parts()->set_bound_index(UINT64_MAX);
+  }
+}
+
+// Omits the removals of `names` that find no resident part. Segments have applied them already.
+void OmitAppliedRemovals(const absl::flat_hash_set<std::string>& names, const PartTable& table,
+                         pb::SnapshotPiece& piece) {
+  for (int index = std::min(piece.removed_names_size(), piece.removed_parts_size()); index-- > 0;) {
+    const std::string& name = piece.removed_names(index);
+    if (names.contains(name) && !table.map().contains(name) &&
+        !table.dropped_map().contains(name)) {
+      piece.mutable_removed_names(index)->clear();  // No part has an empty name.
+    }
+  }
+}
+
+}  // namespace
+
 void ShardReplica::Reset(uint64_t term, uint64_t position) {
   DEED_CHECK(role_ == Role::kFollower);
   tolerates_lost_changes_ = std::exchange(*this, ShardReplica(id_)).tolerates_lost_changes_;
@@ -38,16 +61,21 @@ Status ShardReplica::ApplyPiece(DecodedPiece piece) {
       last_index = std::max(last_index, versions.max_position());
     }
     piece.other_fields.set_last_index(last_index);
+    AddUnknownShadows(piece.other_fields);
   }
   if (is_partial()) {
     const auto& names = piece.other_fields.removed_names();
     partial_->absent_names.insert(names.begin(), names.end());
   }
+  OmitAppliedRemovals(overlapping_names_, state_.part_table(), piece.other_fields);
   return state_.LoadPiece(std::move(piece));
 }
 
 Status ShardReplica::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
   if (is_partial()) {
+    if (change.has_catalog_edit()) {  // The loader starts over without the summary.
+      return MakeError(StatusCode::kCorrupt, "a summary cannot precede a catalog edit");
+    }
     for (const pb::Part& part : change.removed()) {
       partial_->absent_names.insert(part.name());
     }
@@ -63,6 +91,7 @@ Status ShardReplica::ApplyChange(const pb::Change& change, const pb::Slot& slot)
       removals.add_removed_names(part.name());
     }
   }
+  AddUnknownShadows(removals);
   DEED_RETURN_IF_ERROR(state_.LoadPiece(DecodedPiece(std::move(removals))));
   pb::Change additions = change;
   additions.clear_removed();
@@ -91,6 +120,10 @@ Status ShardReplica::ApplySegment(const pb::Segment& segment) {
       for (const pb::Part& part : change.added()) {
         tail_names_.emplace_back(sequence, part.name());
       }
+      for (int index = 0; index < change.removed_size() && !state_.part_table().runs().empty();
+           ++index) {
+        tail_names_.emplace_back(sequence, change.removed(index).name());
+      }
     }
   }
   position_ = sequence + 1;
@@ -104,6 +137,9 @@ std::vector<std::string> ShardReplica::TakeTailNames(uint64_t first_sequence) {
       names.push_back(std::move(name));
     }
   }
+  if (!state_.part_table().runs().empty()) {
+    overlapping_names_ = {names.begin(), names.end()};
+  }
   return names;
 }
 
@@ -111,6 +147,7 @@ void ShardReplica::PassCheckpoint(uint64_t position, bool is_released) {
   DEED_CHECK(role_ == Role::kFollower);
   is_released_ = is_released_ || is_released;
   position_ = std::max(position_, position);
+  overlapping_names_.clear();
   std::erase_if(tail_names_, [&](const auto& added) { return added.first < position; });
 }
 
@@ -124,8 +161,8 @@ void ShardReplica::SetSummarizedTerm(SummarizedTerm base) {
 
 bool ShardReplica::IsNameKnown(std::string_view name) const {
   return !is_partial() || IsInternalName(name) ||
-         partial_->absent_names.contains(ToAbslView(name)) ||
-         state_.part_table().FindBoundOrDropped(name) != nullptr;
+         partial_->absent_names.contains(ToAbslView(name)) || state_.parts().contains(name) ||
+         state_.dropped_parts().contains(name);
 }
 
 Status ShardReplica::AddStoredPart(const std::string& name, PartPointer part) {

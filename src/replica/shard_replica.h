@@ -41,7 +41,8 @@ class ShardReplica {
   Status ApplyPiece(DecodedPiece piece);
   // Applies the changes of the current term, unless the cursor has passed `segment`.
   Status ApplySegment(const pb::Segment& segment);
-  // Returns the names that segments from `first_sequence` on added, and forgets all such names.
+  // Returns the names that segments from `first_sequence` on added or removed, and forgets all such
+  // names. Until PassCheckpoint, a piece that removes one of them adds no shadow.
   std::vector<std::string> TakeTailNames(uint64_t first_sequence);
   // Records that the state includes a checkpoint at `position`.
   void PassCheckpoint(uint64_t position, bool is_released);
@@ -94,9 +95,10 @@ class ShardReplica {
   uint64_t position_ = 0;
   bool is_released_ = false;
   bool tolerates_lost_changes_ = false;
-  // The names that segments after the last loaded checkpoint added, with the segments' sequence
+  // The names that segments after the last loaded checkpoint changed, with the segments' sequence
   // numbers. The next delta may overlap these segments.
   std::vector<std::pair<uint64_t, std::string>> tail_names_;
+  absl::flat_hash_set<std::string> overlapping_names_;  // See TakeTailNames.
 };
 
 }  // namespace deed

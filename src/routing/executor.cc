@@ -288,6 +288,11 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
     }
     preparation.input.prior_index = home.FindNamespaceIndex();
     receipt = AppendOperation(preparation, request);
+    // The worker of a large record has the blocks.
+    if (!receipt && session.CanAppend(home.id())) {
+      execution.need = Preparation::Need::kBlocks;
+      return std::nullopt;
+    }
   }
   home.load().RecordOperation(request.message, execution.search.id(),
                               GetDivisibleLoad(request, execution.search.id()));
@@ -312,6 +317,10 @@ std::optional<pb::Receipt> Executor::AppendOperation(Preparation& preparation,
                  });
     return session.AppendOperation(CreateRecord(request, *std::move(changes)));
   }
+  if (!input.blocks->is_complete()) {
+    return std::nullopt;
+  }
+  input.blocks->DetachCache();
   DEED_CHECK(preparation.CollectNamespaces(runtime_.GetTime()) == Preparation::Need::kNothing);
   std::set<ShardId> frozen;
   std::map<std::string, PartnerTable> partners;
@@ -323,6 +332,9 @@ std::optional<pb::Receipt> Executor::AppendOperation(Preparation& preparation,
   session.StartLargeAppend(std::move(frozen), [request, input, partners]() mutable {
     const pb::Operation& operation = request.message.execute();
     std::vector<Change> changes = PlanOperation(operation, std::exchange(input, {}));
+    if (changes.empty()) {
+      return Record();
+    }
     LinkPartners(changes, operation.operation_id(),
                  [&](const std::string& name) -> const PartnerTable& { return partners.at(name); });
     return CreateRecord(request, std::move(changes));

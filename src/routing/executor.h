@@ -62,7 +62,8 @@ class Executor {
   // later.
   std::optional<pb::Reply> TryAppend(Execution& execution, ShardLeader& home,
                                      const PeerRequest& request);
-  // Returns the receipt, or nullopt for a large record, which is appended later.
+  // Returns the receipt, or nullopt if blocks are missing or the record is large and appended
+  // later.
   std::optional<pb::Receipt> AppendOperation(Preparation& preparation, const PeerRequest& request);
 
   Runtime& runtime_;

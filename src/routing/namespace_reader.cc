@@ -57,6 +57,7 @@ NamespaceReader::NamespaceReader(PoolAccess& pool, const NodeIdentity& identity,
       tuning_(tuning),
       own_log_(own_log),
       tails_(tails),
+
       directory_(directory),
       outcomes_(outcomes),
       router_(router),
@@ -137,9 +138,14 @@ Task<Result<NamespaceReader::AllParts>> NamespaceReader::ReadAllParts(std::strin
   if (InterceptRead(state, listing)) {
     co_return AllParts{.needs_lock = true};
   }
-  const auto parts = std::views::values(std::ranges::subrange(
-      state.parts().lower_bound(GetFirstVisibleName("")), state.parts().end()));
-  co_return AllParts{.parts = {parts.begin(), parts.end()}, .is_written = state.last_index() > 0};
+  const bool is_written = state.last_index() > 0;
+  Result<std::vector<PartPointer>> parts =
+      co_await catalog_reader_.ReadParts(state.part_table(), {}, deadline);
+  if (parts.code() == StatusCode::kMissingObject) {  // Only the leader has the current runs.
+    co_return AllParts{.needs_lock = true};
+  }
+  DEED_CO_RETURN_IF_ERROR(parts.status());
+  co_return AllParts{.parts = *std::move(parts), .is_written = is_written};
 }
 
 Task<Result<pb::Reply>> NamespaceReader::ResolveWithinBudget(PeerRequest& request,
@@ -203,8 +209,9 @@ Task<Result<pb::Reply>> NamespaceReader::QueryWithoutRoute(PeerRequest& request,
     if (std::optional<pb::Reply> reply = InterceptRead({}, request.message)) {
       co_return *std::move(reply);
     }
+    BlockSet blocks;
     co_return request.message.has_find_operation_id() ? MakeReply(pb::Reply::NO_RECEIPT)
-                                                      : AnswerQuery({}, request.message, 0);
+                                                      : AnswerQuery({}, request.message, 0, blocks);
   }
   const Route route{binding.value.peer_address(), GetCurrentTerm(binding.value).term()};
   if (IsUnloaded(binding.value)) {
@@ -274,34 +281,58 @@ Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
       !IsUnloaded(loader->binding().value)) {
     directory_.EstablishInBackground(id);
   }
+  const auto blocks = std::make_shared<BlockSet>(&catalog_reader_.cache());
+  Result<std::optional<pb::Reply>> reply = QueryState(loader->state(), request, blocks);
+
+  while (!blocks->is_complete()) {
+    const Status status = co_await catalog_reader_.ReadMissingBlocks(*blocks, deadline);
+    const bool is_run_absent = status.code() == StatusCode::kMissingObject;  // S114
+    runtime_.Count<"catalog.absent_runs">(is_run_absent ? 1 : 0);
+    DEED_CO_RETURN_IF_ERROR(is_run_absent ? Status() : status);
+    if (is_run_absent || !loader->has_state()) {
+      DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
+    }
+    reply = QueryState(loader->state(), request, blocks);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(std::optional<pb::Reply> answer, std::move(reply));
+  if (!answer) {
+    co_return co_await outcomes_.QueryLoader(*loader, catalog_reader_, request, deadline);
+  }
+  co_return *std::move(answer);
+}
+
+Result<std::optional<pb::Reply>> NamespaceReader::QueryState(
+    const NamespaceState& stored, const pb::Request& request,
+    const std::shared_ptr<BlockSet>& blocks) {
   // S42. The stored state still has the manifest of a version that such a try replaces.
-  DEED_CO_ASSIGN_OR_RETURN(
+  DEED_ASSIGN_OR_RETURN(
       const std::optional<ResolvedState> resolved,
-      ResolveInMemory(request.namespace_name(), loader->state(),
-                      {request.committed_try_ids().begin(), request.committed_try_ids().end()}));
+      ResolveInMemory(request.namespace_name(), stored,
+                      {request.committed_try_ids().begin(), request.committed_try_ids().end()},
+                      blocks));
   if (resolved && request.resolve().has_version() &&
-      FindCurrentPart(loader->state(), request.resolve()) != nullptr) {
-    co_return AnswerQuery(loader->state(), request, /*min_removal_time_ms=*/0);
+      FindCurrentPart(stored, request.resolve(), *blocks) != nullptr) {
+    return std::optional(AnswerQuery(stored, request, /*min_removal_time_ms=*/0, *blocks));
   }
   runtime_.Count<"shard.resolutions_in_memory">(resolved ? 1 : 0);
   // S47: the reader of an intent waits for an outcome, which needs a leader's resolution.
   if (resolved && identity_.mode != NodeMode::kReadOnly &&
       request.resolve().name().starts_with(kIntentPrefix)) {
-    directory_.EstablishInBackground(id);
+    directory_.EstablishInBackground(ShardId(request.namespace_name()));
   }
-  const NamespaceState& state = resolved ? resolved->state : loader->state();
+  const NamespaceState& state = resolved ? resolved->state : stored;
   if (std::optional<pb::Reply> reply = InterceptRead(state, request)) {
     if (request.has_cut() && resolved && !resolved->resolution.try_ids().empty()) {
       *reply->mutable_shard()->mutable_memory_resolution() = resolved->resolution;
     }
-    co_return *std::move(reply);
+    return reply;
   }
   if (request.has_find_operation_id()) {
-    co_return co_await outcomes_.QueryLoader(*loader, request, deadline);
+    return std::optional<pb::Reply>();
   }
   // The removals have the times of other nodes' clocks. A version expires here once the collector
   // has deleted the segment that removed it.
-  co_return AnswerQuery(state, request, /*min_removal_time_ms=*/0);
+  return std::optional(AnswerQuery(state, request, /*min_removal_time_ms=*/0, *blocks));
 }
 
 std::shared_ptr<ReplicaLoader> NamespaceReader::GetLoader(const ShardId& id) {

@@ -67,6 +67,10 @@ class NamespaceReader {
   bool IsStoreReadDue(const ShardId& id, uint64_t term);
   Task<std::optional<pb::Reply>> AskLeader(Route route, PeerRequest& request, TimePoint deadline);
   Task<Result<pb::Reply>> QueryStore(const pb::Request& request, TimePoint deadline);
+  // Returns nullopt if `request` needs the search for an outcome.
+  Result<std::optional<pb::Reply>> QueryState(const NamespaceState& stored,
+                                              const pb::Request& request,
+                                              const std::shared_ptr<BlockSet>& blocks);
   std::shared_ptr<ReplicaLoader> GetLoader(const ShardId& id);
   Task<> EvictIdleLoaders();
 
@@ -76,6 +80,7 @@ class NamespaceReader {
   const RoutingTuning tuning_;
   OwnLog& own_log_;
   LogTailCache& tails_;
+  CatalogReader& catalog_reader_ = own_log_.catalog_reader();
   LeaderDirectory& directory_;
   OutcomeFinder& outcomes_;
   Router& router_;

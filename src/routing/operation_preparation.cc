@@ -55,6 +55,7 @@ Preparation::Preparation(SessionPointer session, const pb::Request& request)
       operation(request.execute()),
       home_id(request.namespace_name()),
       locked_names(GetMutatedNamespaces(operation)) {
+  *input.blocks = BlockSet(&this->session->GetCatalogCache());
   input.home = GetNamespaceOfShard(request.namespace_name());
   input.max_parts_per_change = this->session->tuning().max_parts_per_change;
 }
@@ -73,6 +74,9 @@ void Preparation::Pin(Epoch epoch) {
 
 Preparation::Need Preparation::CollectNamespaces(TimePoint now) {
   input.namespaces.clear();
+  if (!input.blocks->is_complete()) {
+    return Need::kBlocks;
+  }
   Need need = Need::kNothing;
   for (auto name = locked_names.begin(); name != locked_names.end() && need == Need::kNothing;) {
     need = CollectLockedNamespace(*name++, now);
@@ -155,6 +159,11 @@ Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::N
     co_return co_await preparation.session->part_loader().LoadNames(
         shard, GetUsedNames(preparation.operation, GetNamespaceOfShard(shard->namespace_name())),
         deadline);
+  }
+  if (need == Preparation::Need::kBlocks) {
+    const ShardLeaderPointer shard = preparation.session->Find(preparation.home_id);
+    co_return co_await preparation.session->ReadMissingBlocks(*shard, *preparation.input.blocks,
+                                                              deadline);
   }
   if (need == Preparation::Need::kUnlock) {
     co_return co_await WaitForUnlock(std::move(preparation.blocking_shard), deadline);

@@ -16,7 +16,7 @@ namespace deed {
 // leaders under an epoch pin, and the intents of the shards that it cannot change in that record.
 class Preparation {
  public:
-  enum class Need { kNothing, kStoredParts, kUnlock, kCopiedParts, kIntents };
+  enum class Need { kNothing, kStoredParts, kBlocks, kUnlock, kCopiedParts, kIntents };
 
   Preparation(SessionPointer session, const pb::Request& request);
   Preparation(const Preparation&) = delete;

@@ -63,6 +63,7 @@ Task<pb::Reply> OutcomeFinder::QueryLeader(SessionPointer session, const pb::Req
 }
 
 Task<Result<pb::Reply>> OutcomeFinder::QueryLoader(ReplicaLoader& loader,
+                                                   CatalogReader& catalog_reader,
                                                    const pb::Request& request, TimePoint deadline) {
   const pb::Operation operation = CreateLookup(request);
   OutcomeSearch search(operation);
@@ -77,6 +78,10 @@ Task<Result<pb::Reply>> OutcomeFinder::QueryLoader(ReplicaLoader& loader,
       co_return *std::move(reply);
     }
     DEED_CO_RETURN_IF_ERROR(co_await reader_.ReadPendingRuns(search, deadline));
+    const Status status = co_await catalog_reader.ReadMissingBlocks(search.blocks(), deadline);
+    if (!status.ok() && status.code() != StatusCode::kMissingObject) {
+      co_return status;
+    }
     DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(deadline));
   }
 }
@@ -108,6 +113,9 @@ std::optional<pb::Reply> OutcomeFinder::FindBeforeExecution(LogSession& session,
 
 Task<Status> OutcomeFinder::ReadMissingState(LogSession& session, ShardLeaderPointer home,
                                              OutcomeSearch& search, TimePoint deadline) {
+  if (!search.blocks().is_complete()) {
+    co_return co_await session.ReadMissingBlocks(*home, search.blocks(), deadline);
+  }
   if (search.has_searched_parts() && home->is_partial()) {
     co_return co_await session.part_loader().LoadNames(home, std::nullopt, deadline);
   }

@@ -23,8 +23,8 @@ class OutcomeFinder {
   Task<pb::Reply> QueryLeader(SessionPointer session, const pb::Request& request,
                               TimePoint deadline);
   // Requires that `loader` has just been refreshed. The caller must check `decided_shards`.
-  Task<Result<pb::Reply>> QueryLoader(ReplicaLoader& loader, const pb::Request& request,
-                                      TimePoint deadline);
+  Task<Result<pb::Reply>> QueryLoader(ReplicaLoader& loader, CatalogReader& catalog_reader,
+                                      const pb::Request& request, TimePoint deadline);
 
   // OutcomeSearch::FindOutcome for an operation that is executed if it has no receipt. Lowers the
   // horizon if an earlier format left it in the future, and so requires that `session` can append

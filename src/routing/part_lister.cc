@@ -139,7 +139,8 @@ Task<Result<pb::Reply>> PartLister::ReadPage(const std::string& namespace_name,
     }
     runtime_.Count<"node.listing_scans_continued">();
     scan.set_scan_after(listing.scan_end());
-    co_await Sleep(runtime_, Duration::zero());  // A local leader answers without suspending.
+    *scan.mutable_position() = listing.position();  // Also a first page skips removed names.
+    co_await Sleep(runtime_, Duration::zero());     // A local leader answers without suspending.
     if (runtime_.GetTime() >= deadline) {
       co_return MakeError(StatusCode::kUnavailable,
                           "timeout while skipping parts that are newer than the revision");
@@ -192,7 +193,9 @@ Task<Status> PartLister::AddSegment(CacheKey key, RemovedEntries& entries, TimeP
   }
   const auto& [namespace_name, index, max_time_ms, log_id, sequence] = key;
   const auto select = [index, max_time_ms](const pb::Change& change, const pb::Part& part) {
-    const uint64_t time_ms = change.try_id() == 0 ? change.time_ms() : change.transaction_time_ms();
+    const uint64_t time_ms = change.try_id() == 0 && change.transaction_time_ms() == 0
+                                 ? change.time_ms()
+                                 : change.transaction_time_ms();
     return std::max(part.version().index(), part.version().bound_index()) <= index &&
                    part.commit_time_ms() <= max_time_ms &&
                    (change.last_index() > index || time_ms > max_time_ms)

@@ -178,6 +178,9 @@ Task<Status> CommitTry::PrepareShare(const ShardId& shard, ShardShare& share, Ep
     request.message.mutable_shard()->set_lock_token(share.locked.lock_token());
     pb::ShardRequest::Prepare& prepare = *request.message.mutable_shard()->mutable_prepare();
     *prepare.mutable_intent() = share.intent;
+    if (share.intent.has_inherited()) {
+      prepare.set_pin(pin);
+    }
     for (const PartPointer& part : batches[index]) {
       *prepare.add_parts() = part->Decode();
       prepare.set_pin(pin);

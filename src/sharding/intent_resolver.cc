@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kResolutionTimeout = 20s;
 constexpr Duration kInquiryTimeout = 5s;
+// Each inquiry costs a source a store read, for as long as it has an earlier view.
+constexpr uint64_t kScansPerViewInquiry = 8;
 
 Task<> RunAndErase(Task<Status> task, auto& keys, auto key) {
   std::ignore = co_await task;
@@ -72,7 +74,15 @@ void IntentResolver::ScanShards(TimePoint max_inquiry_time) {
   if (session == nullptr) {
     return;
   }
+  const bool inquires_about_views =
+      ++scan_count_ % kScansPerViewInquiry == 0 || max_inquiry_time == kNoDeadline;
   for (const auto& [id, shard] : session->shards()) {
+    for (const auto& [view_id, entry] : shard->views().table().leases()) {
+      if (inquires_about_views && entry.view.has_inheritance()) {
+        StartOnce(view_keys_, {shard.get(), entry.view.inheritance().try_id()},
+                  ReleaseInheritedView(session, shard, entry.view));
+      }
+    }
     for (const auto& [try_id, decision] : shard->control().decisions()) {
       StartCompletion(session, shard, try_id);
     }
@@ -150,6 +160,31 @@ Task<Status> IntentResolver::InquireAboutLock(ShardLeaderPointer shard, ShardId 
   }
   runtime_.Count<"shard.resolutions_by_inquiry">();
   co_return co_await SendResolution(shard->id(), try_id, state == pb::ShardReply::COMMITTED);
+}
+
+// S117. Does nothing while a source has a view that `view` stands for.
+Task<Status> IntentResolver::ReleaseInheritedView(SessionPointer session, ShardLeaderPointer shard,
+                                                  pb::View view) {
+  for (const std::string& source : view.inheritance().source_shards()) {
+    PeerRequest request = CreateShardRequest(ShardId(source), 0);
+    pb::ViewStep& step = *request.message.mutable_shard()->mutable_view();
+    step.set_action(pb::ViewStep::FIND_INHERITED);
+    *step.mutable_inheritance() = view.inheritance();
+    DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
+                             co_await caller_.Call(request, runtime_.GetTime() + kInquiryTimeout));
+    if (reply.code() != pb::Reply::OK || !reply.shard().views().empty()) {
+      co_return Status();
+    }
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(*session, shard, kNoDeadline));
+  if (const ViewTable::Entry* entry = shard->views().table().FindLease(view.id())) {
+    runtime_.Count<"view.released_inherited">();
+    Change change = shard->CreateChange();
+    change.header.set_is_relocation(true);
+    change.removed.push_back(entry->part);
+    session->Append({.changes = {std::move(change)}});
+  }
+  co_return Status();
 }
 
 Task<Status> IntentResolver::SendResolution(ShardId shard, uint64_t try_id, bool is_committed) {

@@ -39,6 +39,8 @@ class IntentResolver {
                           Future<Status> resolution);
   Task<Status> ResolveIntents(LogSession& session, const ShardLeader& home, uint64_t try_id);
   Task<Status> InquireAboutLock(ShardLeaderPointer shard, ShardId home, uint64_t try_id);
+  Task<Status> ReleaseInheritedView(SessionPointer session, ShardLeaderPointer shard,
+                                    pb::View view);
   Task<Status> SendResolution(ShardId shard, uint64_t try_id, bool is_committed);
 
   Runtime& runtime_;
@@ -49,6 +51,8 @@ class IntentResolver {
   std::map<TaskKey, Future<Status>> completions_;
   std::set<TaskKey> resolution_keys_;
   std::set<TaskKey> inquiry_keys_;
+  std::set<TaskKey> view_keys_;
+  uint64_t scan_count_ = 0;
   TaskScope tasks_{runtime_};
   TaskScope timer_{runtime_};
 };

@@ -8,7 +8,9 @@
 #include "base/names.h"
 #include "catalog/drop_history.h"
 #include "catalog/internal_parts.h"
+#include "catalog/part_cursor.h"
 #include "catalog/queries.h"
+#include "catalog/run_inheritance.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
 #include "leader/view_service.h"
@@ -108,7 +110,14 @@ class Participant {
                                    ViolatesDropFence(step_.lock().drop_fence(), control_.number(),
                                                      shard_->state().timeline().message(),
                                                      step_.lock().scope()));
-    ReadLockedParts(reply);
+    for (ReadLockedParts(reply); !blocks_->is_complete(); ReadLockedParts(reply)) {
+      DEED_CO_RETURN_IF_ERROR(co_await session_.ReadMissingBlocks(*shard_, *blocks_, deadline_));
+      DEED_CO_RETURN_IF_ERROR(FindOwnLock(token).status());
+    }
+    if (is_reshard && !reply.is_truncated()) {
+      *fields.mutable_run_set() = GetVisibleRuns(shard_->state().part_table());
+      fields.set_has_drops(shard_->state().part_table().has_drops());
+    }
     if (step_.lock().reads_all_contents() && !is_reshard) {
       shard_->MarkPartsShared();
     }
@@ -182,6 +191,8 @@ class Participant {
 
   void ReadLockedParts(pb::Reply& reply) const {
     const pb::ShardRequest::Lock& lock = step_.lock();
+    reply.clear_parts();
+    reply.clear_is_truncated();
     size_t size_bytes = 0;
     const auto is_full = [&] { return reply.is_truncated() || reply.shard().has_unread_parts(); };
     const auto add = [&](const PartPointer& part) {
@@ -201,7 +212,7 @@ class Participant {
       size_bytes += sent->bytes().size();
       *reply.add_parts() = sent->Decode();
     };
-    if (lock.reads_all_parts()) {
+    if (lock.mode() == pb::ShardRequest::RESHARD) {  // The stored parts move by reference (S116).
       const auto& parts = shard_->state().parts();
       for (auto entry = lock.start_after().empty() ? parts.lower_bound(GetFirstVisibleName(""))
                                                    : parts.upper_bound(lock.start_after());
@@ -210,10 +221,20 @@ class Participant {
       }
       return;
     }
+    if (lock.reads_all_parts()) {
+      PartCursor cursor(
+          shard_->state().part_table(),
+          {.needs_contents = lock.reads_all_contents() || !lock.content_names().empty()}, *blocks_);
+      cursor.SeekAfter(lock.start_after());
+      for (PartPointer part; !is_full() && (part = cursor.Next()) != nullptr;) {
+        add(part);
+      }
+      return;
+    }
     const auto& names = lock.scope().names();
     for (auto name = std::ranges::upper_bound(names, lock.start_after());
          name != names.end() && !is_full(); ++name) {
-      if (const PartPointer part = shard_->state().FindPart(*name)) {
+      if (const PartPointer part = shard_->state().FindPart(*name, *blocks_)) {
         add(part);
       }
     }
@@ -258,7 +279,8 @@ class Participant {
     version.set_term_nonce(static_cast<uint32_t>(session_.log().value));
     version.set_index(AdvanceIndex(
         control_.number(), std::max(shard_->state().last_index(), control_.reserved_index())));
-    return CreateControlPart(GetTryPartName(kIntentPrefix, step_.try_id()), intent);
+    return CreateControlPart(GetTryPartName(kIntentPrefix, step_.try_id()), intent,
+                             intent.inherited());
   }
 
   Task<Result<pb::Reply>> ServeResolve() {
@@ -271,7 +293,7 @@ class Participant {
       is_appended_here = AppendResolution(lock->intent);
       if (!is_appended_here) {
         DEED_CO_RETURN_IF_ERROR(co_await session_.WaitUntilIdle(deadline_));
-        DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(session_, shard_, deadline_));
+        DEED_CO_RETURN_IF_ERROR(co_await session_.ReadMissingBlocks(*shard_, *blocks_, deadline_));
       }
     }
     // S41: after this reply, the home may forget its decision.
@@ -284,7 +306,8 @@ class Participant {
     co_return MakeReply(pb::Reply::OK);
   }
 
-  // Returns false for a large record, which it starts unless the session is busy.
+  // Returns false if blocks are missing, and for a large record, which it starts unless the session
+  // is busy.
   bool AppendResolution(const pb::Intent& intent) {
     ResolutionInput input{
         shard_->CreateChange().header, shard_->state().part_table(),
@@ -294,14 +317,23 @@ class Participant {
     if (!intent.partner_ids().empty()) {
       input.partners = shard_->state().partners();
     }
+    input.blocks = blocks_;
     const bool is_small = IsSmallResolution(input);
+    if (!blocks_->is_complete()) {
+      return false;
+    }
     // The view is released before the record is appended.
     auto plan = [input = std::move(input)]() mutable {
       return Record{PlanResolution(std::exchange(input, {}))};
     };
     if (is_small) {
-      session_.Append(plan());
+      Record record = plan();
+      if (record.changes.empty()) {
+        return false;
+      }
+      session_.Append(std::move(record));
     } else if (!session_.is_busy()) {
+      blocks_->DetachCache();
       runtime_.Count<"shard.large_resolutions">();
       session_.StartLargeAppend({shard_->id()}, std::move(plan));
     }
@@ -391,6 +423,7 @@ class Participant {
   const TimePoint deadline_;
   const pb::ShardRequest& step_ = request_.message.shard();
   ShardControl& control_ = shard_->control();
+  const std::shared_ptr<BlockSet> blocks_ = std::make_shared<BlockSet>(&session_.GetCatalogCache());
 };
 
 }  // namespace

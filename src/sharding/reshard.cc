@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "catalog/run_inheritance.h"
 #include "format/shard_name.h"
 #include "sharding/participant.h"
 
@@ -127,6 +128,34 @@ void PlanMoves(const pb::ShardMap& map, uint64_t time_ms, ShareMap& shares) {
   }
 }
 
+// S116. Dropped parts stay in their shard, so they must not be in a run that leaves it, nor have
+// the name of a part that arrives in one.
+Status PlanInheritedRuns(const pb::ShardMap& old_map, const pb::ShardMap& map, ShareMap& shares) {
+  const auto has_drops = [](const auto& entry) { return entry.second.locked.has_drops(); };
+  for (const auto& [source, source_share] : shares) {
+    const pb::RunSet& runs = source_share.locked.run_set();
+    if (runs.runs().empty()) {
+      continue;
+    }
+    if (IsChangeIncomplete(map) || std::ranges::any_of(shares, has_drops)) {
+      return MakeError(StatusCode::kUnavailable,
+                       "a flush or the purge of a drop must finish first");
+    }
+    const HashRange source_range = GetHashRange(old_map, GetShardNumber(source.namespace_name()));
+    for (const uint32_t number : GetShardNumbers(map, GetCurrentGeneration(map))) {
+      pb::Intent& intent =
+          shares.at(ShardId(GetShardName(GetNamespaceOfShard(source.namespace_name()), number)))
+              .intent;
+      const int run_count = intent.inherited().runs_size();
+      InheritRuns(runs, source_range, GetHashRange(map, number), *intent.mutable_inherited());
+      if (intent.inherited().runs_size() > run_count) {
+        intent.add_source_shards(source.namespace_name());
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Task<Status> RunReshardStep(const CommitTry::Dependencies& dependencies, SessionPointer session,
@@ -134,7 +163,8 @@ Task<Status> RunReshardStep(const CommitTry::Dependencies& dependencies, Session
                             TimePoint deadline) {
   DEED_CHECK(plan.shard_count >= 1 && plan.shard_count <= kMaxShardCount);
   const bool is_first_step = !IsChangeIncomplete(home->control().map());
-  pb::ShardMap map = StartGeneration(home->control().map(), plan.shard_count);
+  const pb::ShardMap old_map = home->control().map();
+  pb::ShardMap map = StartGeneration(old_map, plan.shard_count);
   map.set_leader_capacity(static_cast<float>(plan.leader_capacity));
   CommitTry commit_try(dependencies, session, home);
   ShareMap& shares = commit_try.shares();
@@ -143,6 +173,7 @@ Task<Status> RunReshardStep(const CommitTry::Dependencies& dependencies, Session
   SetLastMovedName(shares, *map.mutable_generations()->rbegin());
   DEED_CO_RETURN_IF_ERROR(SetMinIdTime(shares, dependencies.runtime.GetWallTimeMs(), map));
   DEED_CO_RETURN_IF_ERROR(SetMinIndexes(map, is_first_step, shares));
+  DEED_CO_RETURN_IF_ERROR(PlanInheritedRuns(old_map, map, shares));
   PlanMoves(map, commit_try.CreateTimestampMs(), shares);
   dependencies.runtime.Count<"shard.planned_steps">();
   DEED_CO_RETURN_IF_ERROR(co_await commit_try.PrepareShares(std::nullopt, {}, deadline));

@@ -9,6 +9,9 @@
 #include "base/errors.h"
 #include "catalog/drop_history.h"
 #include "catalog/internal_parts.h"
+#include "catalog/part_cursor.h"
+#include "catalog/purge_plan.h"
+#include "catalog/run_inheritance.h"
 #include "catalog/shard_map.h"
 #include "catalog/work_budget.h"
 #include "format/shard_name.h"
@@ -22,24 +25,34 @@ constexpr size_t kMaxPartBytesPerChange = size_t{2} << 20;
 // Returning false ends the visit.
 using PartVisitor = absl::FunctionRef<bool(const PartPointer&)>;
 
-void VisitPrefix(const PartTable& parts, std::string_view prefix, PartVisitor visit) {
-  auto entry = parts.map().lower_bound(GetFirstVisibleName(prefix));
-  while (entry != parts.map().end() && entry->second->name().starts_with(prefix) &&
-         visit(entry->second)) {
-    ++entry;
+void VisitPrefix(const ResolutionInput& input, std::string prefix, PartVisitor visit) {
+  PartCursor cursor(input.parts, {.prefix = std::move(prefix)}, *input.blocks);
+  PartPointer part = cursor.Next();
+  while (part != nullptr && visit(part)) {
+    part = cursor.Next();
   }
+}
+
+// S37. An intent with versions may have staged parts.
+bool IsDeferredDrop(const ResolutionInput& input) {
+  const pb::Scope& removed = input.intent.removed();
+  return input.is_committed && !input.intent.has_map() && input.intent.version_count() == 0 &&
+         removed.names().empty() && removed.prefixes_size() == 1 &&
+         ShouldDeferDrop(input.parts, removed.prefixes(0), input.max_parts_per_change,
+                         *input.blocks);
 }
 
 // May visit a part twice.
 void VisitRemovedParts(const ResolutionInput& input, PartVisitor visit) {
-  if (!input.is_committed) {
+  if (!input.is_committed || IsDeferredDrop(input)) {
     return;
   }
   for (const std::string& prefix : input.intent.removed().prefixes()) {
-    VisitPrefix(input.parts, prefix, visit);
+    VisitPrefix(input, prefix, visit);
   }
   for (const std::string& name : input.intent.removed().names()) {
-    if (const PartPointer part = input.parts.Find(name); part != nullptr && !visit(part)) {
+    if (const PartPointer part = input.parts.Find(name, *input.blocks);
+        part != nullptr && !visit(part)) {
       return;
     }
   }
@@ -79,7 +92,8 @@ void PlanPurges(const ResolutionInput& input, const std::vector<PartPointer>& st
                 size_t staged_prefix_size, std::vector<Change>& changes) {
   std::map<uint64_t, std::vector<PartPointer>> dropped_parts;  // By the position of their drop.
   for (const PartPointer& part : staged) {
-    if (PartPointer dropped = input.parts.FindDropped(part->name().substr(staged_prefix_size))) {
+    if (PartPointer dropped =
+            input.parts.FindDropped(part->name().substr(staged_prefix_size), *input.blocks)) {
       dropped_parts[input.parts.FindDropPosition(*dropped)].push_back(dropped);
     }
   }
@@ -102,14 +116,16 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
   VisitRemovedParts(input, [&](const PartPointer& part) { return removed.push_back(part), true; });
   // The intent removes these too, unless a repair has brought an older part back.
   for (const PartPointer& part : staged) {
-    if (PartPointer replaced = input.parts.Find(part->name().substr(staged_prefix_size))) {
+    if (PartPointer replaced =
+            input.parts.Find(part->name().substr(staged_prefix_size), *input.blocks)) {
       removed.push_back(std::move(replaced));
     }
   }
   std::ranges::sort(removed, {}, &SerializedPart::name);
-  removed.erase(std::ranges::unique(removed).begin(), removed.end());
-  if (removed.empty() && staged.empty() && intent.version_count() == 0 && !intent.has_map() &&
-      intent.share_count() == 0 && intent.partner_ids().empty()) {
+  removed.erase(std::ranges::unique(removed, {}, &SerializedPart::name).begin(), removed.end());
+  const bool is_deferred_drop = IsDeferredDrop(input);
+  if (removed.empty() && !is_deferred_drop && staged.empty() && intent.version_count() == 0 &&
+      !intent.has_map() && intent.share_count() == 0 && intent.partner_ids().empty()) {
     return;
   }
   const uint32_t shard_number = GetShardNumber(input.header.namespace_name());
@@ -143,6 +159,9 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
     for (const std::string& prefix : intent.removed().prefixes()) {
       changes.back().header.add_dropped_prefix_digests(ComputeNameDigest(prefix));
     }
+  }
+  if (is_deferred_drop) {
+    AddDeferredDrop(input.parts, intent.removed().prefixes(0), changes.back().header);
   }
   if (intent.has_undo()) {
     const auto undo = std::make_shared<pb::Undo>(intent.undo());
@@ -185,7 +204,7 @@ bool IsSmallResolution(const ResolutionInput& input) {
   const auto spend = [&](const PartPointer& part) {
     return budget.SpendOnParts(1) && budget.SpendOnCopying(part->bytes().size());
   };
-  VisitPrefix(input.parts, GetTryPartName(kStagedPrefix, input.intent.try_id()), spend);
+  VisitPrefix(input, GetTryPartName(kStagedPrefix, input.intent.try_id()), spend);
   VisitRemovedParts(input, spend);
   return !budget.IsExceeded();
 }
@@ -193,13 +212,17 @@ bool IsSmallResolution(const ResolutionInput& input) {
 std::vector<Change> PlanResolution(const ResolutionInput& input) {
   const std::string staged_prefix = GetTryPartName(kStagedPrefix, input.intent.try_id());
   std::vector<PartPointer> staged;
-  VisitPrefix(input.parts, staged_prefix,
+  VisitPrefix(input, staged_prefix,
               [&](const PartPointer& part) { return staged.push_back(part), true; });
   std::vector<Change> changes;
   if (input.is_committed) {
     PlanPurges(input, staged, staged_prefix.size(), changes);
     PlanVisibleChanges(input, staged, staged_prefix.size(), changes);
   }
+  if (!input.blocks->is_complete()) {
+    return {};
+  }
+  const uint64_t position = changes.empty() ? 0 : changes.back().header.last_index();
   pb::Change header = input.header;
   header.set_is_relocation(true);
   ChangeSequence sequence(changes, header, input.max_parts_per_change);
@@ -207,20 +230,23 @@ std::vector<Change> PlanResolution(const ResolutionInput& input) {
     sequence.Remove(std::move(part));
   }
   Change& last = changes.back();
-  last.removed.push_back(input.parts.Find(GetTryPartName(kIntentPrefix, input.intent.try_id())));
+  last.removed.push_back(
+      input.parts.FindResident(GetTryPartName(kIntentPrefix, input.intent.try_id())));
   DEED_CHECK(last.removed.back() != nullptr);
   if (input.is_committed && input.intent.has_map()) {
-    if (PartPointer old_map = input.parts.Find(kMapPartName)) {
+    if (PartPointer old_map = input.parts.FindResident(kMapPartName)) {
       last.removed.push_back(std::move(old_map));
     }
     last.added.push_back(CreateControlPart(kMapPartName, input.intent.map()));
+    PlanInheritance(input.parts, input.intent, position, last);
   }
   return changes;
 }
 
 Result<std::optional<ResolvedState>> ResolveInMemory(const std::string& shard_name,
                                                      const NamespaceState& state,
-                                                     const std::set<uint64_t>& try_ids) {
+                                                     const std::set<uint64_t>& try_ids,
+                                                     const std::shared_ptr<BlockSet>& blocks) {
   std::optional<ResolvedState> resolved;
   for (const uint64_t try_id : try_ids) {
     const PartPointer intent_part = state.FindPart(GetTryPartName(kIntentPrefix, try_id));
@@ -229,6 +255,7 @@ Result<std::optional<ResolvedState>> ResolveInMemory(const std::string& shard_na
     }
     auto& [copy, resolution] = resolved ? *resolved : resolved.emplace(state);
     ResolutionInput input{{}, copy.part_table(), copy.last_index(), {}, true, SIZE_MAX};
+    input.blocks = blocks;
     input.header.set_namespace_name(shard_name);
     ParseControlPart(*intent_part, input.intent);
     pb::Slot slot;

@@ -22,12 +22,14 @@ struct ResolutionInput {
   bool is_committed = false;
   size_t max_parts_per_change = 0;
   PartnerTable partners = {};  // Needed only if the intent has partners.
+                               // Shared with a worker thread, which requires that it has no cache.
+  std::shared_ptr<BlockSet> blocks = std::make_shared<BlockSet>();
 };
 
 // Returns true if planning and appending the record takes at most a few milliseconds.
 bool IsSmallResolution(const ResolutionInput& input);
 
-// The last change removes the intent.
+// The last change removes the intent. Returns none if `input.blocks` is incomplete.
 std::vector<Change> PlanResolution(const ResolutionInput& input);
 
 struct ResolvedState {
@@ -39,6 +41,7 @@ struct ResolvedState {
 // it has none of their intents. No leader has the positions that this adds, nor their history.
 Result<std::optional<ResolvedState>> ResolveInMemory(const std::string& shard_name,
                                                      const NamespaceState& state,
-                                                     const std::set<uint64_t>& try_ids);
+                                                     const std::set<uint64_t>& try_ids,
+                                                     const std::shared_ptr<BlockSet>& blocks);
 
 }  // namespace deed

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "catalog/run_inheritance.h"
 #include "catalog/view_parts.h"
 #include "format/collector.pb.h"
 #include "format/keys.h"
@@ -196,7 +197,8 @@ class LogUnloader {
   }
 
   bool IsTooLarge(const ShardLeader& shard) const {
-    return shard.state().EstimateEncodedBytes() > tuning_.max_state_bytes;
+    return shard.state().EstimateEncodedBytes() > tuning_.max_state_bytes ||
+           !shard.state().part_table().runs().empty() || HasFormerRuns(shard.state().part_table());
   }
 
   // Only the view of a drop that expires after a whole pass of the waker can wait for it.

@@ -14,13 +14,15 @@ pb::ShardPosition Advance(NamespaceState& state, uint64_t log_id, uint64_t time_
   pb::Slot slot;
   slot.set_log_id(log_id);
   EXPECT_TRUE(state.Apply(change, slot).ok());
-  return AnswerList(state, {}, {}).listing().position();
+  BlockSet blocks;
+  return AnswerList(state, {}, {}, blocks).listing().position();
 }
 
 StatusCode ListAt(const NamespaceState& state, const pb::ShardPosition& position) {
   pb::Request::List list;
   *list.mutable_position() = position;
-  return GetReplyError(AnswerList(state, list, {})).code();
+  BlockSet blocks;
+  return GetReplyError(AnswerList(state, list, {}, blocks)).code();
 }
 
 TEST(LineageTest, PositionsThatARestoreDiscardedStayExpired) {

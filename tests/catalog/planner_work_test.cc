@@ -89,9 +89,9 @@ TEST_F(PlannerWorkTest, ViewIsUnaffectedByLaterChanges) {
   EXPECT_EQ(&view.map(), &table_.map());
   EXPECT_NE(table_.Extract("a0"), nullptr);
   AddParts("b", 1, 1);
-  EXPECT_NE(view.Find("a0"), nullptr);
-  EXPECT_EQ(view.Find("b0"), nullptr);
-  EXPECT_EQ(table_.Find("a0"), nullptr);
+  EXPECT_NE(view.FindResident("a0"), nullptr);
+  EXPECT_EQ(view.FindResident("b0"), nullptr);
+  EXPECT_EQ(table_.FindResident("a0"), nullptr);
 }
 
 }  // namespace

@@ -60,9 +60,8 @@ class CatalogPropertyTest : public testing::TestWithParam<uint64_t> {
 
   pb::Mutation DrawMutation(bool is_first) {
     pb::Mutation mutation;
-    // The model lacks `if_owner_prefix`, and so the last type.
-    static_assert(pb::Mutation::CONDITIONAL_DROP == pb::Mutation::Type_MAX);
-    auto type = static_cast<pb::Mutation::Type>(random_() % pb::Mutation::Type_MAX);
+    // The model lacks `if_owner_prefix`, and so the types from CONDITIONAL_DROP on.
+    auto type = static_cast<pb::Mutation::Type>(random_() % pb::Mutation::CONDITIONAL_DROP);
     // The order of a snapshot's versions is unspecified if earlier mutations changed its source.
     type = DrawOneIn(3) || (type == pb::Mutation::SNAPSHOT && !is_first) ? pb::Mutation::PUT : type;
     mutation.set_type(type);
@@ -154,7 +153,7 @@ class CatalogPropertyTest : public testing::TestWithParam<uint64_t> {
   void CheckReferences() {
     std::map<std::string, std::pair<int64_t, int64_t>> expected;
     for (const auto& [namespace_name, state] : states_) {
-      PartTable::Cursor cursor(state->part_table(), /*includes_dropped=*/true);
+      PartTable::ResidentCursor cursor(state->part_table(), /*includes_dropped=*/true);
       while (const PartPointer* part = cursor.Next()) {
         const pb::Content content = (*part)->DecodeContent();
         const Result<pb::FileList> files = DecodeFiles(content);

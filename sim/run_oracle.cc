@@ -1,0 +1,102 @@
+#include "sim/run_oracle.h"
+
+#include <algorithm>
+
+#include "catalog/internal_parts.h"
+#include "catalog/shard_map.h"
+#include "catalog/version.h"
+#include "format/shard_name.h"
+
+namespace deed::sim {
+
+void RunOracle::ObserveChange(const pb::Change& change) {
+  if (auto inherited = inherited_parts_.extract({change.try_id(), change.namespace_name()})) {
+    MoveStoredParts(change, std::move(inherited.mapped()));
+  }
+  for (const pb::Part& part : change.removed()) {
+    stored_names_[change.namespace_name()].erase(part.name());
+  }
+  for (const pb::Part& part : change.added()) {
+    if (part.name().starts_with(kDecisionPrefix)) {
+      ObserveDecision(part);
+    }
+  }
+  if (change.has_catalog_edit()) {
+    ObserveEdit(change);
+  }
+}
+
+void RunOracle::ObserveEdit(const pb::Change& change) {
+  const pb::CatalogEdit& edit = change.catalog_edit();
+  const NamespaceModel& shard = shards_[change.namespace_name()];
+  for (const auto* parts : {&shard.parts, &shard.dropped_parts}) {
+    for (const auto& [name, part] : *parts) {
+      if (edit.evicts_parts() && edit.first_name() <= name && name <= edit.last_name() &&
+          std::ranges::count(edit.kept_names(), name) == 0) {
+        stored_names_[change.namespace_name()].insert(name);
+      }
+      if (name.starts_with(kIntentPrefix) && !change.is_relocation()) {
+        pb::Intent intent;
+        ParseControlPart(*SerializePart(part), intent);
+        reporter_.Check(!intent.has_map(), "S115: {} edits its runs during a split or a join",
+                        FormatShardName(change.namespace_name()));
+      }
+    }
+  }
+}
+
+void RunOracle::ObserveDecision(const pb::Part& part) {
+  const uint64_t try_id = ParseTryId(part.name());
+  pb::Decision decision;
+  ParseControlPart(*SerializePart(part), decision);
+  for (const std::string& shard_name : decision.shards()) {
+    const auto& parts = shards_[shard_name].parts;
+    pb::Intent intent;
+    if (const auto stored = parts.find(GetTryPartName(kIntentPrefix, try_id));
+        stored != parts.end()) {
+      ParseControlPart(*SerializePart(stored->second), intent);
+    }
+    if (!intent.has_map()) {
+      continue;
+    }
+    inherited_parts_.try_emplace({try_id, shard_name});
+    for (const std::string& name : stored_names_[shard_name]) {
+      if (!IsInternalName(name) &&
+          reporter_.Check(parts.contains(name), "S116: a split or a join moves the dropped part {}",
+                          name)) {
+        const uint32_t owner =
+            GetShardOfName(intent.map(), GetCurrentGeneration(intent.map()), name);
+        inherited_parts_[{try_id, GetShardName(GetNamespaceOfShard(shard_name), owner)}].push_back(
+            parts.at(name));
+      }
+    }
+  }
+}
+
+void RunOracle::MoveStoredParts(const pb::Change& change, std::vector<pb::Part> inherited) {
+  NamespaceModel& shard = shards_[change.namespace_name()];
+  std::set<std::string>& stored_names = stored_names_[change.namespace_name()];
+  std::erase_if(stored_names, [&](const std::string& name) {
+    if (IsInternalName(name)) {
+      return false;
+    }
+    if (const auto node = shard.parts.extract(name)) {
+      shard.part_end_times_ns[node.mapped().SerializeAsString()] = reporter_.TakeTimestamp();
+      shard.moved_versions.insert(FormatVersion(node.mapped().version()));
+    }
+    return true;
+  });
+  for (pb::Part& part : inherited) {
+    reporter_.Trace("    inherited {}/{} {}", change.namespace_name(), part.name(),
+                    FormatVersion(part.version()));
+    part.mutable_version()->set_bound_index(change.last_index());
+    stored_names.insert(part.name());
+    shard.version_indexes.insert(part.version().index());
+    shard.part_end_times_ns[part.SerializeAsString()] = INT64_MAX;
+    reporter_.Check(shard.parts.emplace(part.name(), part).second,
+                    "promise 2: {} inherits {}, which is bound", change.namespace_name(),
+                    part.name());
+  }
+}
+
+}  // namespace deed::sim

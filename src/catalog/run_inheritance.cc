@@ -1,0 +1,185 @@
+#include "catalog/run_inheritance.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "base/name_hash.h"
+#include "catalog/internal_parts.h"
+#include "catalog/shard_map.h"
+#include "catalog/view_parts.h"
+
+namespace deed {
+namespace {
+
+HashRange IntersectHashRanges(HashRange a, HashRange b) {
+  return {std::max(a.first, b.first), std::min(a.last, b.last)};
+}
+
+double CountHashes(HashRange range) { return 1.0 + range.last - range.first; }
+
+// The totals are estimates until a compaction has rewritten the run.
+void NarrowRun(double fraction, pb::CatalogRun& run) {
+  const auto scale = [fraction](uint64_t value) {
+    return static_cast<uint64_t>(std::round(static_cast<double>(value) * fraction));
+  };
+  run.mutable_inheritance()->set_is_narrowed(true);
+  run.set_part_count(scale(run.part_count()));
+  run.set_content_bytes(scale(run.content_bytes()));
+  run.set_shadow_count(scale(run.shadow_count()));
+  run.set_shadow_content_bytes(scale(run.shadow_content_bytes()));
+}
+
+std::string GetFormerRunsName(uint64_t position) {
+  return GetTryPartName(kFormerRunsPrefix, position);
+}
+
+// Returns the control parts with a position above `index`, oldest first.
+auto GetFormerRunParts(const PartTable& table, uint64_t index) {
+  return std::views::values(
+      std::ranges::subrange(table.map().upper_bound(GetFormerRunsName(index)),
+                            table.map().upper_bound(GetFormerRunsName(UINT64_MAX))));
+}
+
+bool HasRunReferences(const PartPointer& part) { return !part->GetFields().content.spans.empty(); }
+
+// The sources no longer see the removals of the inherited parts, which their views contain.
+PartPointer CreateInheritedView(const pb::Intent& intent, uint64_t position) {
+  pb::View view;
+  view.set_id(GetTryPartName("", intent.try_id()) + "-inherited");
+  view.mutable_position()->set_index(position);
+  view.set_time_ms(intent.time_ms());
+  view.set_epoch(intent.epoch());
+  *view.mutable_inheritance()->mutable_source_shards() = intent.source_shards();
+  view.mutable_inheritance()->set_try_id(intent.try_id());
+  view.mutable_inheritance()->set_max_source_index(intent.min_index());
+  return CreateViewPart(view);
+}
+
+}  // namespace
+
+HashRange GetHashRange(const pb::ShardMap& map, uint32_t shard_number) {
+  const uint64_t count = GetShardCount(map, GetCurrentGeneration(map));
+  if (shard_number == 0 || shard_number > count || IsChangeIncomplete(map)) {
+    return {};
+  }
+  const auto get_start = [count](uint64_t index) { return ((index << 32) + count - 1) / count; };
+  return {static_cast<uint32_t>(get_start(shard_number - 1)),
+          static_cast<uint32_t>(get_start(shard_number) - 1)};
+}
+
+pb::RunSet GetVisibleRuns(const PartTable& table) {
+  pb::RunSet visible;
+  for (const CatalogRunPointer& run : table.runs().GetRuns()) {
+    if (!HasRetainedNames(*run)) {
+      *visible.add_runs() = *run;
+    }
+  }
+  for (const auto& [name, shadow] : table.shadows()) {
+    if (!IsInternalName(name)) {
+      *visible.add_shadows() = shadow.Encode(name);
+    }
+  }
+  return visible;
+}
+
+// The sources have disjoint names, so only the order of each one's own tiers matters. Each has
+// compacted its own shadows, so two listings of one run stay apart.
+void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target,
+                 pb::RunSet& inherited) {
+  uint64_t tier = inherited.runs().empty() ? 0 : inherited.runs().rbegin()->tier();
+  std::optional<uint64_t> source_tier;
+  for (const pb::CatalogRun& run : std::views::reverse(runs.runs())) {
+    const pb::CatalogRun::Inheritance& earlier = run.inheritance();
+    const HashRange listed =
+        earlier.is_narrowed() ? HashRange{earlier.first_hash(), earlier.last_hash()} : source;
+    const HashRange range = IntersectHashRanges(listed, target);
+    if (range.first > range.last) {
+      continue;
+    }
+    tier += std::exchange(source_tier, run.tier()) != run.tier() ? 1 : 0;
+    pb::CatalogRun& copy = *inherited.add_runs() = run;
+    copy.set_tier(tier);
+    copy.mutable_inheritance()->set_first_hash(range.first);
+    copy.mutable_inheritance()->set_last_hash(range.last);
+    if (CountHashes(range) < CountHashes(listed)) {
+      NarrowRun(CountHashes(range) / CountHashes(listed), copy);
+    }
+  }
+  for (const pb::Shadow& shadow : runs.shadows()) {
+    if (const uint32_t hash = HashName(shadow.name());
+        target.first <= hash && hash <= target.last) {
+      *inherited.add_shadows() = shadow;
+    }
+  }
+}
+
+void PlanInheritance(const PartTable& table, const pb::Intent& intent, uint64_t position,
+                     Change& last) {
+  pb::FormerRuns former;
+  const pb::RunSet& own = *former.mutable_run_set() = GetVisibleRuns(table);
+  if (own.runs().empty() && intent.inherited().runs().empty()) {
+    return;
+  }
+  pb::CatalogEdit& edit = *last.header.mutable_catalog_edit();
+  *edit.mutable_removed_runs() = own.runs();
+  *edit.mutable_added_runs() = intent.inherited().runs();
+  for (pb::CatalogRun& run : *edit.mutable_added_runs()) {
+    run.set_tier(run.tier() + table.GetNextTierNumber());
+    run.mutable_inheritance()->set_bound_index(position);
+    run.set_max_bound_index(position);
+  }
+  edit.set_first_name(std::string(GetFirstVisibleName("")));
+  edit.set_last_name(std::string(1, kMaxNameByte));
+  *edit.mutable_shadows() = intent.inherited().shadows();
+  if (!own.runs().empty()) {
+    former.set_position(position);
+    former.set_time_ms(last.header.time_ms());
+    last.added.push_back(CreateControlPart(GetFormerRunsName(position), former, own));
+  }
+  if (!intent.inherited().runs().empty()) {
+    last.added.push_back(CreateInheritedView(intent, position));
+  }
+}
+
+FormerTables LoadFormerTables(const PartTable& table, uint64_t index) {
+  FormerTables result;
+  for (const PartPointer& part : GetFormerRunParts(table, index)) {
+    pb::FormerRuns former;
+    ParseControlPart(*part, former);
+    PartTable& loaded = result.tables.emplace_back();
+    DEED_CHECK(loaded.LoadRuns(former.run_set().runs(), former.run_set().shadows()).ok());
+    result.has_expired = result.has_expired || loaded.runs().empty();
+  }
+  return result;
+}
+
+std::optional<pb::FormerRuns> FindOldestFormerRuns(const PartTable& table) {
+  for (const PartPointer& part : GetFormerRunParts(table, 0)) {
+    if (HasRunReferences(part)) {
+      pb::FormerRuns former;
+      ParseControlPart(*part, former);
+      return former;
+    }
+  }
+  return std::nullopt;
+}
+
+bool HasFormerRuns(const PartTable& table) {
+  return std::ranges::any_of(GetFormerRunParts(table, 0), HasRunReferences);
+}
+
+// A part without runs stays, and marks the positions below it as expired.
+void PlanFormerRunsExpiry(const PartTable& table, Change& change) {
+  change.header.set_is_relocation(true);
+  for (const PartPointer& part : GetFormerRunParts(table, 0)) {
+    change.removed.push_back(part);
+    if (HasRunReferences(part)) {
+      change.added.push_back(CreateControlPart(part->name(), pb::FormerRuns()));
+      return;
+    }
+  }
+  DEED_CHECK(false);
+}
+
+}  // namespace deed

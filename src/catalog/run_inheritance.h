@@ -1,0 +1,49 @@
+// How a split or a join passes catalog runs to the new shards by reference (S116), and what the old
+// shards keep for the listings of their earlier positions (S117).
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "catalog/part_table.h"
+#include "format/change.h"
+#include "format/shards.pb.h"
+
+namespace deed {
+
+// Inclusive.
+struct HashRange {
+  uint32_t first = 0;
+  uint32_t last = UINT32_MAX;
+};
+
+// Returns the hashes of the names that a shard of the current generation of `map` may have.
+HashRange GetHashRange(const pb::ShardMap& map, uint32_t shard_number);
+
+// Returns the runs and the shadows of the visible names of `table`.
+pb::RunSet GetVisibleRuns(const PartTable& table);
+
+// Adds the share of the shard with `target` to `inherited`. `runs` are from the one with `source`.
+void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target, pb::RunSet& inherited);
+
+// Lets the resolution of `intent`, a committed split or join, replace the visible runs of `table`
+// by the inherited ones. `last` is its last change, and follows the one that reaches `position`.
+void PlanInheritance(const PartTable& table, const pb::Intent& intent, uint64_t position,
+                     Change& last);
+
+struct FormerTables {
+  std::vector<PartTable> tables = {};
+  bool has_expired = false;  // One of them is no longer retained.
+};
+
+// Returns the stored parts that have left the shard after the version index `index`.
+FormerTables LoadFormerTables(const PartTable& table, uint64_t index);
+
+// Returns the oldest former runs that are still retained.
+std::optional<pb::FormerRuns> FindOldestFormerRuns(const PartTable& table);
+bool HasFormerRuns(const PartTable& table);
+
+// Lets `change` release those runs. Requires that there are some.
+void PlanFormerRunsExpiry(const PartTable& table, Change& change);
+
+}  // namespace deed

@@ -1,0 +1,394 @@
+#include "leader/catalog_maintainer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "base/names.h"
+#include "catalog/flush_plan.h"
+#include "catalog/shard_map.h"
+#include "format/shard_name.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// A table must not depend on one object.
+constexpr size_t kRunCopyCount = 2;
+constexpr size_t kMaxRunningCompactionCount = 3;
+constexpr size_t kIndexesPerPrefetch = 32;
+constexpr Duration kCatalogStepTimeout = 60s;
+constexpr Duration kCatalogRetryDelay = 5s;
+
+uint32_t GetShardGeneration(const ShardLeader& shard) {
+  return GetCurrentGeneration(shard.control().map());
+}
+
+std::span<const CatalogTier> SelectDueTiers(ShardLeader& shard, const CatalogTuning& tuning) {
+  const std::set<uint64_t>& busy_tiers = shard.catalog_work().busy_tiers;
+  return SelectCompaction(shard.state().part_table().runs().tiers(),
+                          busy_tiers.empty() ? 0 : *busy_tiers.rbegin(), tuning.compaction);
+}
+
+// Returns the blocks that a merge of recent parts needs.
+std::vector<SortedBlockPointer> DecodeContentBlocks(const SortedRunIndex& index,
+                                                    const Cord& bytes) {
+  std::vector<SortedBlockPointer> blocks;
+  for (const BlockDescriptor& block : index.GetBlocks(kContentSection)) {
+    blocks.push_back(
+        *SortedBlock::Decode(std::string(bytes.Subcord(block.range.offset, block.range.size))));
+  }
+  return blocks;
+}
+
+}  // namespace
+
+CatalogMaintainer::CatalogMaintainer(PoolAccess& pool, const LeaderTuning& tuning, NodeMode mode,
+                                     OwnLog& own_log, ReferenceSource& references,
+                                     CatalogReader& reader)
+    : runtime_(pool.runtime),
+      tuning_(tuning.catalog),
+      interval_(tuning.maintenance_interval),
+      mode_(mode),
+      own_log_(own_log),
+      reader_(reader),
+      uploader_(pool, references) {}
+
+Task<> CatalogMaintainer::RunPeriodically() {
+  while (co_await own_log_.WaitUntilOpen()) {
+    co_await Sleep(runtime_, interval_);
+    StartDueWork();
+  }
+}
+
+Task<> CatalogMaintainer::Finish(TimePoint deadline) {
+  timer_.CancelAll();
+  for (TaskScope* tasks : {&flushes_, &compactions_}) {
+    if (mode_ != NodeMode::kServer) {
+      StartDueWork();
+      co_await tasks->Join(0, deadline);
+    }
+  }
+  for (TaskScope* tasks : {&prefetches_, &flushes_, &compactions_}) {
+    tasks->CancelAll();
+  }
+}
+
+void CatalogMaintainer::StartDueWork() {
+  const SessionPointer session = own_log_.GetSession();
+  if (session == nullptr) {
+    return;
+  }
+  std::vector<ShardLeaderPointer> flushed_shards;
+  std::erase_if(session->catalog_shards(), [&](const ShardId& id) {
+    const ShardLeaderPointer shard = session->Find(id);
+    if (shard == nullptr || shard->is_partial()) {
+      return true;  // Its adoption or the end of its load enters it again.
+    }
+    if (mode_ == NodeMode::kServer && !std::exchange(shard->catalog_work().has_prefetched, true)) {
+      prefetches_.Spawn(ReportFailure(PrefetchIndexes(shard)));
+    }
+    const bool is_flush_due = shard->state().part_table().IsFlushDue(tuning_.flush_bytes);
+    if (is_flush_due) {
+      flushed_shards.push_back(shard);
+    }
+    return !StartCompaction(session, shard) && !is_flush_due;
+  });
+  if (flushes_.size() == 0) {
+    SelectLargestShards(*session, flushed_shards);
+    if (!flushed_shards.empty()) {
+      flushes_.Spawn(ReportFailure(FlushShards(session, std::move(flushed_shards))));
+    }
+  }
+}
+
+bool CatalogMaintainer::StartCompaction(const SessionPointer& session,
+                                        const ShardLeaderPointer& shard) {
+  const bool is_due = !SelectDueTiers(*shard, tuning_).empty();
+  if (is_due && compactions_.size() < kMaxRunningCompactionCount) {
+    compactions_.Spawn(ReportFailure(CompactTiers(session, shard, /*rewrites_all=*/false)));
+  }
+  return is_due || !shard->catalog_work().busy_tiers.empty();
+}
+
+// Above the limit of the whole log, every shard is a candidate.
+void CatalogMaintainer::SelectLargestShards(const LogSession& session,
+                                            std::vector<ShardLeaderPointer>& shards) const {
+  const auto get_bytes = [](const ShardLeaderPointer& shard) {
+    return shard->state().part_table().flushable_bytes();
+  };
+  const bool is_log_full = session.flushable_bytes() > tuning_.max_resident_bytes;
+  if (is_log_full) {
+    const auto all_shards = std::views::values(session.shards());
+    shards.assign(all_shards.begin(), all_shards.end());
+  }
+  std::ranges::sort(shards, std::greater(), get_bytes);
+  const size_t max_bytes =
+      is_log_full ? session.flushable_bytes() - tuning_.max_resident_bytes / 4 * 3 : SIZE_MAX;
+  size_t count = 0;
+  for (size_t size_bytes = 0;
+       count < shards.size() && size_bytes < std::min(max_bytes, tuning_.max_flush_bytes);) {
+    size_bytes += get_bytes(shards[count++]);
+  }
+  shards.resize(count);
+}
+
+Task<> CatalogMaintainer::ReportFailure(Task<Status> task) {
+  const Status status = co_await task;
+  if (!status.ok() && !IsTransient(status.code()) && status.code() != StatusCode::kMissingObject) {
+    GetLogger().error("cannot maintain the catalog: {}", status.message());
+    co_await Sleep(runtime_, kCatalogRetryDelay);
+  }
+}
+
+// Each new name needs one index of each tier, so only further ones are worth reading early.
+Task<Status> CatalogMaintainer::PrefetchIndexes(ShardLeaderPointer shard) {
+  const CatalogRunList list = shard->state().part_table().runs();
+  const std::vector<CatalogRunPointer> runs = list.GetRuns();
+  uint64_t size_bytes = 0;
+  for (size_t index = 0; index < runs.size() && runs.size() > list.tiers().size() &&
+                         size_bytes < reader_.cache().limit_bytes() / 2;) {
+    BlockSet blocks;
+    for (const size_t end = std::min(runs.size(), index + kIndexesPerPrefetch); index < end;
+         ++index) {
+      blocks.PrefetchBlock(runs[index], GetIndexRange(*runs[index]));
+      size_bytes += runs[index]->index_size();
+    }
+    DEED_CO_RETURN_IF_ERROR(
+        co_await reader_.ReadMissingBlocks(blocks, runtime_.GetTime() + kCatalogStepTimeout));
+  }
+  co_return Status();
+}
+
+Task<Status> CatalogMaintainer::FlushShard(SessionPointer session, ShardLeaderPointer shard) {
+  while (shard->catalog_work().is_flushing) {
+    co_await Sleep(runtime_, interval_);
+  }
+  co_return co_await FlushShards(std::move(session), std::vector(1, shard));
+}
+
+Task<Status> CatalogMaintainer::RewriteShard(SessionPointer session, ShardLeaderPointer shard) {
+  ShardLeader::CatalogWork& work = shard->catalog_work();
+  const uint64_t change_count = shard->change_count();
+  const PartTable& table = shard->state().part_table();
+  while (!table.shadows().empty() && work.flushed_change_count < change_count) {
+    DEED_CO_RETURN_IF_ERROR(
+        co_await WaitUntilEditable(*session, shard, GetShardGeneration(*shard)));
+    DEED_CO_RETURN_IF_ERROR(co_await FlushShard(session, shard));
+  }
+  while (!work.busy_tiers.empty()) {
+    co_await work.compaction_ended.Wait();
+  }
+  co_return co_await CompactTiers(session, shard, /*rewrites_all=*/true);
+}
+
+Task<Status> CatalogMaintainer::FlushShards(SessionPointer session,
+                                            std::vector<ShardLeaderPointer> shards) {
+  struct Job {
+    std::vector<CatalogEntry> entries;
+    uint32_t generation = 0;
+    std::optional<uint64_t> change_count = {};  // Of the shard, if the job has all its entries.
+    size_t run_count = 0;
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await session->WaitUntilIdle(kNoDeadline));
+  std::erase_if(shards, [&](const ShardLeaderPointer& shard) {
+    return session->Find(shard->id()) != shard || shard->is_partial() ||
+           shard->catalog_work().is_flushing || shard->control().IsResharding() ||
+           shard->state().part_table().flushable_bytes() == 0;
+  });
+  auto jobs = std::make_shared<std::vector<Job>>();
+  for (const ShardLeaderPointer& shard : shards) {
+    shard->catalog_work().is_flushing = true;
+    const PartTable& table = shard->state().part_table();
+    const bool is_whole = table.flushable_bytes() <= tuning_.max_flush_bytes;
+    jobs->push_back({CaptureFlushEntries(table, is_whole ? SIZE_MAX : tuning_.max_flush_bytes),
+                     GetShardGeneration(*shard),
+                     is_whole ? std::optional(shard->change_count()) : std::nullopt});
+  }
+  const absl::Cleanup end_flush = [&] {
+    for (const ShardLeaderPointer& shard : shards) {
+      shard->catalog_work().is_flushing = false;
+    }
+  };
+  auto build = [jobs, options = tuning_.runs] {
+    std::vector<BuiltCatalogRun> runs;
+    CatalogRunBuilder builder(options);
+    for (Job& job : *jobs) {
+      for (const CatalogEntry& entry : job.entries) {
+        builder.AddEntry(entry);
+      }
+      builder.EndRun();
+      const size_t first_index = runs.size();
+      std::ranges::move(builder.TakeEndedRuns(), std::back_inserter(runs));
+      job.run_count = runs.size() - first_index;
+    }
+    return runs;
+  };
+  StoredRuns stored;
+  DEED_CO_RETURN_IF_ERROR(co_await StoreRuns(
+      *session, co_await RunOnWorker(runtime_, std::move(build)), /*caches_blocks=*/true, stored));
+
+  std::span<const pb::CatalogRun> unlisted_runs = stored.runs;
+  for (size_t index = 0; index < shards.size(); ++index) {
+    const Job& job = (*jobs)[index];
+    ShardLeader& shard = *shards[index];
+    const auto runs =
+        std::exchange(unlisted_runs, unlisted_runs.subspan(job.run_count)).first(job.run_count);
+    Change change = shard.CreateChange();
+    if ((co_await WaitUntilEditable(*session, shards[index], job.generation)).ok() &&
+        PlanFlush(shard.state().part_table(), job.entries, {runs.begin(), runs.end()}, change)) {
+      runtime_.Count<"catalog.flushes">();
+      runtime_.Count<"catalog.kept_shadows">(change.header.catalog_edit().shadows_size());
+      Record record;
+      record.changes.push_back(std::move(change));
+      session->Append(std::move(record));
+      shard.catalog_work().flushed_change_count =
+          std::max(shard.catalog_work().flushed_change_count, job.change_count);
+    }
+    co_await Sleep(runtime_, Duration::zero());
+  }
+  DestroyOnWorker(runtime_, std::move(jobs));
+  co_return Status();
+}
+
+Task<Status> CatalogMaintainer::CompactTiers(SessionPointer session, ShardLeaderPointer shard,
+                                             bool rewrites_all) {
+  const CatalogRunList list = shard->state().part_table().runs();  // Keeps the tiers.
+  const std::span<const CatalogTier> tiers =
+      rewrites_all ? list.tiers() : SelectDueTiers(*shard, tuning_);
+  if (tiers.empty()) {
+    co_return Status();
+  }
+  ShardLeader::CatalogWork& work = shard->catalog_work();
+  DEED_CHECK(work.busy_tiers.insert(tiers.front().GetNumber()).second);
+  const absl::Cleanup end_compaction = [&] {
+    work.busy_tiers.erase(tiers.front().GetNumber());
+    work.compaction_ended.NotifyAll();
+  };
+  const uint32_t generation = GetShardGeneration(*shard);
+  const bool has_oldest_tier = &tiers.back() == &list.tiers().back();
+  const CompactionPlan plan = PlanCompaction(
+      tiers, rewrites_all ? UINT64_MAX : tuning_.runs.run_bytes / 2, has_oldest_tier);
+  Change change = shard->CreateChange();
+  pb::CatalogEdit& edit = *change.header.mutable_catalog_edit();
+  uint64_t input_bytes = 0;
+  for (const CatalogTier& tier : tiers) {
+    input_bytes += tier.size_bytes;
+    for (const CatalogRunPointer& run : tier.runs) {
+      *edit.add_removed_runs() = *run;
+    }
+  }
+  StoredRuns stored;
+  for (const CatalogRunPointer& run : plan.kept_runs) {
+    stored.runs.push_back(*run);
+  }
+  for (const std::vector<CatalogRunPointer>& runs : plan.merges) {
+    DEED_CO_RETURN_IF_ERROR(co_await MergeRuns(
+        *session, shard, std::make_shared<CatalogMerger>(runs, has_oldest_tier, tuning_.runs),
+        /*caches_blocks=*/input_bytes < reader_.cache().limit_bytes() / 4, stored));
+  }
+  for (pb::CatalogRun& run : stored.runs) {
+    run.set_tier(tiers.back().GetNumber());
+    *edit.add_added_runs() = std::move(run);
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await WaitUntilEditable(*session, shard, generation));
+  runtime_.Count<"catalog.compactions">();
+  runtime_.Count<"catalog.kept_runs">(plan.kept_runs.size());
+  session->Append({.changes = {std::move(change)}});
+  for (const CatalogRunPointer& run : std::views::join(plan.merges)) {
+    reader_.cache().EraseRun(*run);
+  }
+  co_return Status();
+}
+
+Task<Status> CatalogMaintainer::MergeRuns(LogSession& session, const ShardLeaderPointer& shard,
+                                          std::shared_ptr<CatalogMerger> merger, bool caches_blocks,
+                                          StoredRuns& stored) {
+  while (!merger->is_finished()) {
+    std::vector<BuiltCatalogRun> runs =
+        co_await RunOnWorker(runtime_, [merger] { return merger->MergeNext(); });
+    DEED_CO_RETURN_IF_ERROR(co_await StoreRuns(session, std::move(runs), caches_blocks, stored));
+    DEED_CO_RETURN_IF_ERROR(co_await session.ReadMissingBlocks(
+        *shard, merger->blocks(), runtime_.GetTime() + kCatalogStepTimeout));
+  }
+  co_return Status();
+}
+
+// Small runs share a pack.
+Task<Status> CatalogMaintainer::StoreRuns(const LogSession& session,
+                                          std::vector<BuiltCatalogRun> runs, bool caches_blocks,
+                                          StoredRuns& stored) {
+  for (std::span<BuiltCatalogRun> remaining = runs; !remaining.empty();) {
+    size_t count = 1;
+    for (size_t size_bytes = remaining[0].bytes.size(); count < remaining.size(); ++count) {
+      size_bytes += remaining[count].bytes.size();
+      if (size_bytes > session.tuning().log.checkpoint_object_bytes) {
+        break;
+      }
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await StorePack(remaining.first(count), caches_blocks, stored));
+    remaining = remaining.subspan(count);
+  }
+  co_return Status();
+}
+
+Task<Status> CatalogMaintainer::StorePack(std::span<BuiltCatalogRun> runs, bool caches_blocks,
+                                          StoredRuns& stored) {
+  Cord payload;
+  std::vector<pb::Span> spans;
+  for (BuiltCatalogRun& built : runs) {
+    spans.emplace_back().set_offset(payload.size());
+    spans.back().set_size(built.bytes.size());
+    spans.back().set_write_time_ms(runtime_.GetWallTimeMs());
+    payload.Append(std::move(built.bytes));
+  }
+  const auto store_copy = [&](size_t /*index*/) -> Task<Status> {
+    DEED_CO_ASSIGN_OR_RETURN(HeldObject pack, co_await uploader_.StoreObject({.payload = payload}));
+    for (size_t index = 0; index < runs.size(); ++index) {
+      pb::Span& copy = *runs[index].run.add_copies() = spans[index];
+      copy.set_object_id(pack.id.encoded());
+      copy.set_object_size(payload.size());
+    }
+    runtime_.Count<"catalog.written_bytes">(payload.size());
+    stored.packs.push_back(std::move(pack));
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(runtime_, kRunCopyCount, kRunCopyCount, store_copy));
+
+  CatalogCache& cache = reader_.cache();
+  for (const auto& [run, moved_bytes, index] : runs) {
+    stored.runs.push_back(run);
+    cache.InsertBlock(GetCatalogBlockId(run, GetIndexRange(run)), {.index = index});
+    if (!caches_blocks) {
+      continue;
+    }
+    auto decode = [index, bytes = payload.Subcord(run.copies(0).offset(), run.copies(0).size())] {
+      return DecodeContentBlocks(*index, bytes);
+    };
+    auto descriptor = index->GetBlocks(kContentSection).begin();
+    for (SortedBlockPointer& block : co_await RunOnWorker(runtime_, std::move(decode))) {
+      cache.InsertBlock(GetCatalogBlockId(run, descriptor++->range), {.entries = std::move(block)});
+    }
+  }
+  co_return Status();
+}
+
+// S115: a split or a join has read the runs and the resident entries, and replaces them. After a
+// success, the caller may append an edit until it suspends.
+Task<Status> CatalogMaintainer::WaitUntilEditable(LogSession& session,
+                                                  const ShardLeaderPointer& shard,
+                                                  uint32_t generation) {
+  while (session.Find(shard->id()) == shard && GetShardGeneration(*shard) == generation) {
+    if (session.CanAppend(shard->id()) && !shard->control().IsResharding()) {
+      co_return Status();
+    }
+    co_await Sleep(runtime_, interval_ / 4);
+  }
+  runtime_.Count<"catalog.abandoned_edits">();
+  co_return MakeError(StatusCode::kUnavailable, "{} has another leader or generation",
+                      QuoteText(FormatShardName(shard->namespace_name())));
+}
+
+}  // namespace deed
