@@ -12,8 +12,13 @@
 namespace deed {
 namespace {
 
-constexpr size_t kMaxRoundsInFlight = 16;
-// Reads and segments that arrive within this fraction of their round trip share a round.
+constexpr size_t kMaxRoundsInFlight = 32;
+// A proof waits for the slowest of up to four objects, so it sends this many rounds at once.
+// journal/read-proofs.md has the latency and the cost of one, two and three.
+constexpr int kHedgedRoundCount = 2;
+constexpr int kMaxReadRoundBurst = 4 * kHedgedRoundCount;
+// Segments that arrive within this fraction of their round trip share a round. So do reads, once
+// they have used up their burst.
 constexpr int kSpacingDivisor = 4;
 constexpr uint64_t kMaxSampledSegmentCount = 4;
 constexpr Duration kReadTimeout = 3s;
@@ -47,7 +52,7 @@ HeadMonitor::HeadMonitor(PoolAccess& pool, LogWriter& writer, const LogOptions& 
 
 Task<Status> HeadMonitor::ProveOpen(TimePoint deadline) {
   const StageTimer<"log.read_proof"> timer(pool_.runtime);
-  const SlotTracker::RoundNumber round = writer_.slots().RequireReadProof();
+  const SlotTracker::RoundNumber round = writer_.slots().RequireReadProof(GetRoundsPerProof());
   const auto is_proven = [&] { return writer_.slots().proven_read_round() >= round; };
   writer_.round_needed().NotifyAll();
   co_await writer_.advanced().WaitUntil([&] { return is_proven() || writer_.is_ended(); },
@@ -112,27 +117,37 @@ bool HeadMonitor::IsWriterBusy() const {
          writer_.slots().HasWaiters();
 }
 
-Duration HeadMonitor::GetPollInterval() const {
+// The slots of a zonal log answer long before its head, so its proof is as fast as one read.
+int HeadMonitor::GetRoundsPerProof() const {
+  const bool hedges = writer_.zonal() == nullptr && !pool_.controller->reads().IsLimited() &&
+                      !pool_.cpu_load->IsScarce(pool_.runtime.GetTime());
+  return hedges ? kHedgedRoundCount : 1;
+}
+
+Duration HeadMonitor::GetReadRoundInterval() const {
+  return pool_.control_reads.latency.median() / kSpacingDivisor / GetRoundsPerProof();
+}
+
+TimePoint HeadMonitor::GetNextRoundTime() const {
   const SlotTracker& slots = writer_.slots();
-  Duration interval =
-      IsWriterBusy() ? options_.busy_head_poll_interval : options_.idle_head_poll_interval;
+  TimePoint time = last_read_time_ + (IsWriterBusy() ? options_.busy_head_poll_interval
+                                                     : options_.idle_head_poll_interval);
   if (writer_.zonal() != nullptr ? slots.HasUnconfirmedSegment() : slots.HasNewSegment()) {
-    interval = std::min(interval, pool_.control_writes.latency.median() / kSpacingDivisor);
+    time = std::min(
+        time, last_segment_round_time_ + pool_.control_writes.latency.median() / kSpacingDivisor);
   }
   if (slots.HasNewRead() && !pool_.controller->reads().IsLimited()) {
-    // A log that repeats its segments closes the next one soon, and its round serves reads too.
-    const bool is_repeating = slots.GetRepeatDistance(slots.closed_position()) > 0;
-    interval = std::min(
-        interval, pool_.control_reads.latency.median() / (is_repeating ? 1 : kSpacingDivisor));
+    time =
+        std::min(time, read_round_refill_time_ - (kMaxReadRoundBurst - 1) * GetReadRoundInterval());
   }
-  return interval;
+  return time;
 }
 
 Task<> HeadMonitor::RunPoller() {
   TimePoint next_proof_time = TimePoint::min();
   while (!writer_.is_ended()) {
     const TimePoint now = pool_.runtime.GetTime();
-    if (const TimePoint read_time = last_read_time_ + GetPollInterval(); now < read_time) {
+    if (const TimePoint read_time = GetNextRoundTime(); now < read_time) {
       co_await writer_.round_needed().Wait(read_time);
       continue;
     }
@@ -145,6 +160,14 @@ Task<> HeadMonitor::RunPoller() {
         !pool_.controller->reads().IsLimited() || last_read_time_ >= next_proof_time;
     if (serves_reads && writer_.slots().HasNewRead()) {
       next_proof_time = last_read_time_ + kLimitedProofInterval;
+      // A round that a segment has started may find the bucket empty.
+      const Duration interval = GetReadRoundInterval();
+      read_round_refill_time_ =
+          interval + std::clamp(read_round_refill_time_, last_read_time_,
+                                last_read_time_ + (kMaxReadRoundBurst - 1) * interval);
+    }
+    if (writer_.slots().HasNewSegment()) {
+      last_segment_round_time_ = last_read_time_;
     }
     rounds_.Spawn(RunRound(writer_.slots().StartRound(serves_reads), std::move(permit)));
   }

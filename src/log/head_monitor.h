@@ -64,7 +64,9 @@ class HeadMonitor {
   bool IsLongUploadAdvancing() const;
   Task<> ReportUploadProgress();
   bool IsWriterBusy() const;
-  Duration GetPollInterval() const;
+  int GetRoundsPerProof() const;
+  Duration GetReadRoundInterval() const;
+  TimePoint GetNextRoundTime() const;
   Task<> RunRound(SlotTracker::Round round, Permit permit);
   Task<Status> ReadHead(std::optional<Permit> permit);
   Task<Result<GetReply>> ReadTrailer(const ObjectId& object, std::optional<Permit> permit = {});
@@ -88,6 +90,10 @@ class HeadMonitor {
   pb::ErasureReport erasure_report_;
 
   TimePoint last_read_time_;
+  TimePoint last_segment_round_time_ = last_read_time_;
+  // A token bucket: each round for reads adds GetReadRoundInterval, and the bucket is full again at
+  // this time.
+  TimePoint read_round_refill_time_ = last_read_time_;
   TimePoint last_sample_time_ = last_read_time_;
   uint64_t last_sampled_sequence_ = 0;
   // The greatest values that this process has tried to write to the head.

@@ -47,8 +47,9 @@ void SlotTracker::RecordProvenCopy(uint64_t sequence) {
   }
 }
 
-SlotTracker::RoundNumber SlotTracker::RequireReadProof() {
-  has_new_read_ = true;
+SlotTracker::RoundNumber SlotTracker::RequireReadProof(int round_count) {
+  DEED_CHECK(round_count > 0);
+  unsent_read_round_count_ = round_count;
   return required_read_round_ = sent_round_ + 1;
 }
 
@@ -61,10 +62,10 @@ SlotTracker::Round SlotTracker::StartRound(bool serves_reads) {
       AddCheckReads(sequence, round);
     }
   }
-  if (has_read && (has_new_read_ || end_round_ == 0)) {
+  if (has_read && (HasNewRead() || end_round_ == 0)) {
     AddEndReads(round);
   }
-  has_new_read_ = has_new_read_ && !serves_reads;
+  unsent_read_round_count_ -= serves_reads && HasNewRead() ? 1 : 0;
   round_position_ = closed_position_;
   return round;
 }
@@ -115,7 +116,9 @@ void SlotTracker::EndRound(const Round& round, bool has_failed) {
   }
   if (round.number == end_round_) {
     end_round_ = 0;
-    has_new_read_ |= HasUnsettledRead() && !has_failed;  // The writes have overtaken its reads.
+    if (HasUnsettledRead() && !has_failed) {  // The writes have overtaken its reads.
+      unsent_read_round_count_ = std::max(unsent_read_round_count_, 1);
+    }
   }
 }
 

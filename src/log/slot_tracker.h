@@ -38,8 +38,10 @@ class SlotTracker {
   // A proven segment holds a copy of the slot's.
   void RecordProvenCopy(uint64_t sequence);
 
-  // Returns the round that a read which arrives now needs `proven_read_round` to reach.
-  RoundNumber RequireReadProof();
+  // Returns the round that a read which arrives now needs `proven_read_round` to reach. The
+  // next `round_count` rounds look for the end of the log, and the fastest reply for each object
+  // counts.
+  RoundNumber RequireReadProof(int round_count = 1);
 
   // Without `serves_reads`, the round omits the slots that only read proofs need.
   Round StartRound(bool serves_reads = true);
@@ -51,10 +53,10 @@ class SlotTracker {
   // Draws the conclusions from everything recorded so far.
   void Advance(TimePoint now);
 
-  // Each returns true if the next round would help segments or reads that no round has helped yet.
+  // Each returns true if the next round would help segments or reads that lack a round.
   bool HasNewSegment() const;
   bool HasUnconfirmedSegment() const;  // It counts only segments that are durable.
-  bool HasNewRead() const { return has_new_read_; }
+  bool HasNewRead() const { return unsent_read_round_count_ > 0; }
   bool HasWaiters() const;
 
   // Both require a slot from the proven position on; GetRepeatDistance allows the open one.
@@ -120,7 +122,7 @@ class SlotTracker {
   RoundNumber open_round_ = 0;
   TimePoint open_send_time_ = TimePoint::min();
 
-  bool has_new_read_ = false;
+  int unsent_read_round_count_ = 0;
   RoundNumber required_read_round_ = 0;
   RoundNumber end_round_ = 0;  // The last round that looks for the end of the log, until it ends.
   RoundNumber settled_read_round_ = 0;

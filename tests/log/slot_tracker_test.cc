@@ -35,6 +35,20 @@ class SlotTrackerTest : public testing::Test {
   SlotTracker tracker_{/*min_deletion_delay=*/1s};
 };
 
+TEST_F(SlotTrackerTest, HedgedProofCombinesTheRepliesOfItsRounds) {
+  const SlotTracker::RoundNumber required_round = tracker_.RequireReadProof(/*round_count=*/2);
+  const SlotTracker::Round first = tracker_.StartRound();
+  ASSERT_TRUE(tracker_.HasNewRead());
+  const SlotTracker::Round second = StartRoundWithOpenHead();
+  EXPECT_FALSE(tracker_.HasNewRead());
+  EXPECT_THAT(second.slots, ElementsAre(1, 2, 3));
+  RecordEmptySlot(first, 1);
+  RecordEmptySlot(second, 2);
+  EXPECT_LT(tracker_.proven_read_round(), required_round);
+  RecordEmptySlot(first, 3);
+  EXPECT_GE(tracker_.proven_read_round(), required_round);
+}
+
 TEST_F(SlotTrackerTest, ProvenSegmentTakesEffectOnlyOnceEachCarrierIsChecked) {
   tracker_.CloseSlot(/*is_continued=*/false, /*next_repeat_distance=*/0);
   tracker_.RecordProof(1);
