@@ -80,4 +80,15 @@ Task<Result<Cord>> ObjectStream::ReadPiece() {
   co_return piece->TakeBytes();
 }
 
+Task<Result<uint64_t>> ObjectStream::WritePiece(HttpExchange& exchange, Cord piece) {
+  uint64_t sent_bytes = piece.size();
+  DEED_CO_RETURN_IF_ERROR(
+      co_await exchange.WriteRepeatableBody(std::move(piece), [&](size_t unsent_bytes) {
+        sent_bytes -= unsent_bytes;
+        stream_->Rewind(unsent_bytes);
+        piece_memory_.SetSize(0);
+      }));
+  co_return sent_bytes;
+}
+
 }  // namespace deed

@@ -28,6 +28,8 @@ class ObjectStream final : public S3BodyStream {
   void ReadAhead() { stream_->ReadAhead(); }
 
   Task<Result<Cord>> ReadPiece() override;
+  // It holds no batch while the client is idle.
+  Task<Result<uint64_t>> WritePiece(HttpExchange& exchange, Cord piece) override;
   std::optional<uint64_t> GetDeclaredSize() const override { return size_; }
 
  private:

@@ -89,6 +89,12 @@ std::vector<ClientRegistry::Connection*> ClientRegistry::FindSlowConnections() {
 Task<> ClientRegistry::ReclaimMemoryInShortages() {
   while (true) {
     co_await budget_->WaitForShortage();
+    const TimePoint now = runtime_.GetTime();
+    for (Connection& connection : connections_) {
+      if (connection.stream.GetLag(now) >= kScanInterval) {
+        connection.stream.DiscardStalledWrite();
+      }
+    }
     const std::vector<Connection*> slow_connections = FindSlowConnections();
     uint64_t kept_bytes = 0;
     for (size_t index = slow_connections.size(); index-- > 0;) {

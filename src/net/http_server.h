@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "deed/status.h"
 #include "net/http_message.h"
@@ -19,6 +20,9 @@ namespace deed {
 class Caller;
 class ClientRegistry;
 struct MemoryAccount;
+
+// A larger download sends its head by itself, so that all its bytes can use WriteRepeatableBody.
+inline constexpr uint64_t kMaxBodyBytesWithHead = uint64_t{256} << 10;
 
 // The treatment of a client that has closed its side of the connection, and may still read.
 enum class HalfClosePolicy : uint8_t {
@@ -54,6 +58,12 @@ class HttpExchange {
   // follow `response.body`. For HEAD, the response is complete without them.
   virtual Task<Status> StartResponse(HttpResponse response, uint64_t content_length) = 0;
   virtual Task<Status> WriteBody(Cord bytes) = 0;
+  // Like WriteBody, for bytes that the caller can read again. If the client stops reading, it frees
+  // the unsent ones, passes their number to `on_stall`, and returns once the client reads again.
+  virtual Task<Status> WriteRepeatableBody(Cord bytes,
+                                           const std::function<void(size_t)>& /*on_stall*/) {
+    return WriteBody(std::move(bytes));
+  }
 
   // Returns true if the client has closed its side of the connection. It reads no input.
   virtual bool HasClientLeft() { return false; }

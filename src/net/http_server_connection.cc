@@ -107,7 +107,17 @@ class ServerExchange final : public HttpExchange {
     co_return co_await Write(std::move(bytes));
   }
 
-  Task<Status> WriteBody(Cord bytes) override {
+  Task<Status> WriteBody(Cord bytes) override { return WriteBodyBytes(std::move(bytes), nullptr); }
+
+  Task<Status> WriteRepeatableBody(Cord bytes,
+                                   const std::function<void(size_t)>& on_stall) override {
+    return WriteBodyBytes(std::move(bytes), [this, on_stall](size_t discarded_bytes) {
+      unsent_bytes_ += discarded_bytes;
+      on_stall(discarded_bytes);
+    });
+  }
+
+  Task<Status> WriteBodyBytes(Cord bytes, std::function<void(size_t)> on_stall) {
     if (is_body_omitted_) {
       co_return Status();
     }
@@ -117,7 +127,7 @@ class ServerExchange final : public HttpExchange {
                           bytes.size(), unsent_bytes_);
     }
     unsent_bytes_ -= bytes.size();
-    co_return co_await Write(std::move(bytes));
+    co_return co_await Write(std::move(bytes), std::move(on_stall));
   }
 
   bool HasClientLeft() override { return stream_.IsHungUp(); }
@@ -170,7 +180,7 @@ class ServerExchange final : public HttpExchange {
            reader_.GetUnreadBytes().value_or(kMaxDrainBytes + 1) <= kMaxDrainBytes;
   }
 
-  Task<Status> Write(Cord bytes) {
+  Task<Status> Write(Cord bytes, std::function<void(size_t)> on_stall = nullptr) {
     if (std::exchange(is_write_incomplete_, true)) {
       co_return MakeError(StatusCode::kUnavailable, "an earlier write did not complete");
     }
@@ -181,7 +191,7 @@ class ServerExchange final : public HttpExchange {
       memory.SetClass(MemoryClass::kMessage);
       memory.SetSize(bytes.size() - reserved_bytes);
     }
-    DEED_CO_RETURN_IF_ERROR(co_await stream_.Write(std::move(bytes)));
+    DEED_CO_RETURN_IF_ERROR(co_await stream_.Write(std::move(bytes), std::move(on_stall)));
     is_write_incomplete_ = false;
     co_return Status();
   }

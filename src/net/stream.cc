@@ -1,5 +1,6 @@
 #include "net/stream.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <netinet/tcp.h>
 
 #include <algorithm>
@@ -7,10 +8,12 @@
 #include <tuple>
 
 #include "base/errors.h"
+#include "runtime/task_scope.h"
 
 namespace deed {
 namespace {
 
+constexpr Duration kStalledWriteDelay = 1s;
 constexpr size_t kInputReadBytes = size_t{16} << 10;
 constexpr size_t kMaxIdleInputCapacityBytes = 2048;
 constexpr size_t kMaxBlockBytes = size_t{4} << 20;
@@ -131,7 +134,7 @@ Task<Status> Stream::RunHandshake() {
   }
 }
 
-Task<Status> Stream::Write(Cord bytes) {
+Task<Status> Stream::Write(Cord bytes, std::function<void(size_t)> on_stall) {
   DEED_CHECK(!shared_->is_offloaded);
   const bool is_offloaded = channel_.tls() != nullptr && bytes.size() >= kMinOffloadedBytes;
   while (true) {
@@ -144,10 +147,31 @@ Task<Status> Stream::Write(Cord bytes) {
       co_return Status();
     }
     if (result == Channel::SendResult::kSocketFull && !watch_.writable().is_set) {
-      DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(watch_.writable()));
+      DEED_CO_RETURN_IF_ERROR(
+          co_await (on_stall ? WaitOrDiscard(bytes, on_stall) : WaitUntilReady(watch_.writable())));
     } else {
       co_await SleepUntil(TimePoint::min());
     }
+  }
+}
+
+Task<Status> Stream::WaitOrDiscard(Cord& bytes, std::function<void(size_t)>& on_stall) {
+  discard_write_ = [&] { std::exchange(on_stall, nullptr)(std::exchange(bytes, Cord()).size()); };
+  const absl::Cleanup unregister = [this] { discard_write_ = nullptr; };
+  TaskScope timer(loop_);
+  timer.Spawn(DiscardWriteAfterDelay());
+  co_return co_await WaitUntilReady(watch_.writable());
+}
+
+Task<> Stream::DiscardWriteAfterDelay() {
+  co_await SleepUntil(loop_.GetTime() + kStalledWriteDelay);
+  DiscardStalledWrite();
+}
+
+void Stream::DiscardStalledWrite() {
+  if (discard_write_) {
+    loop_.Count<"net.discarded_writes">();
+    std::exchange(discard_write_, nullptr)();
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -71,7 +72,11 @@ class Stream {
   // Otherwise the stream can only be closed.
   bool IsOpenAndIdle();
 
-  Task<Status> Write(Cord bytes);
+  // With `on_stall`, it discards the unsent bytes once the socket has been full for a second, and
+  // passes their number. It then returns when the socket has space again.
+  Task<Status> Write(Cord bytes, std::function<void(size_t)> on_stall = nullptr);
+  // Makes a waiting Write with `on_stall` discard its bytes now.
+  void DiscardStalledWrite();
   // Writes what fits without a wait, and returns its size. The next Write reports an error.
   size_t TryWrite(std::string_view bytes);
 
@@ -94,6 +99,8 @@ class Stream {
   template <typename Work>
   Task<std::invoke_result_t<Work, Channel&>> OffloadChannel(Work work);
   Task<Result<Channel::SendResult>> SendOnTransferThread(Cord& bytes);
+  Task<Status> WaitOrDiscard(Cord& bytes, std::function<void(size_t)>& on_stall);
+  Task<> DiscardWriteAfterDelay();
   // Waits also for the end of an offload.
   Task<Status> WaitUntilReady(DescriptorWatch::Readiness& readiness,
                               std::optional<TimePoint> deadline = std::nullopt);
@@ -111,6 +118,7 @@ class Stream {
   std::optional<TimePoint> wait_start_time_;
   Duration lag_{};  // Without the present wait.
   Status abort_error_;
+  std::function<void()> discard_write_;
   std::string input_;
   size_t input_offset_ = 0;
   uint64_t recorded_byte_count_ = 0;

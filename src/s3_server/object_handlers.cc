@@ -78,16 +78,22 @@ HttpResponse MakeInvalidRangeResponse(uint64_t object_size) {
   return response;
 }
 
-// Sends the headers together with `response.body`, and then the rest of the object.
+// Sends the headers, `response.body`, and then the rest of the object.
 Task<Status> WriteResponse(HttpExchange& exchange, HttpResponse response, const S3Object& object) {
   const bool is_head = exchange.GetRequest().method == "HEAD";
+  Cord piece =
+      object.length > kMaxBodyBytesWithHead ? std::exchange(response.body, Cord()) : Cord();
   uint64_t remaining_bytes = is_head ? 0 : object.length - response.body.size();
   DEED_CO_RETURN_IF_ERROR(co_await exchange.StartResponse(std::move(response), object.length));
   while (remaining_bytes > 0) {
-    DEED_CO_ASSIGN_OR_RETURN(Cord piece, co_await object.body->ReadPiece());
+    if (piece.empty()) {
+      DEED_CO_ASSIGN_OR_RETURN(piece, co_await object.body->ReadPiece());
+    }
     DEED_CHECK(!piece.empty() && piece.size() <= remaining_bytes);
-    remaining_bytes -= piece.size();
-    DEED_CO_RETURN_IF_ERROR(co_await exchange.WriteBody(std::move(piece)));
+    DEED_CO_ASSIGN_OR_RETURN(
+        const uint64_t sent_bytes,
+        co_await object.body->WritePiece(exchange, std::exchange(piece, Cord())));
+    remaining_bytes -= sent_bytes;
   }
   co_return Status();
 }

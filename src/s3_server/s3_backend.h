@@ -6,8 +6,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
+#include "base/errors.h"
 #include "deed/status.h"
 #include "net/http_server.h"
 #include "runtime/task.h"
@@ -39,6 +41,14 @@ class S3BodyStream {
   // Returns the next bytes, or an empty Cord at the end. A request body is verified only once its
   // end has been returned, so nothing may be committed before that.
   virtual Task<Result<Cord>> ReadPiece() = 0;
+
+  // Sends the last result of ReadPiece. A stream may send only the start of `piece`, and return the
+  // rest again. Returns the number of sent bytes.
+  virtual Task<Result<uint64_t>> WritePiece(HttpExchange& exchange, Cord piece) {
+    const uint64_t size = piece.size();
+    DEED_CO_RETURN_IF_ERROR(co_await exchange.WriteBody(std::move(piece)));
+    co_return size;
+  }
 
   virtual std::optional<uint64_t> GetDeclaredSize() const { return std::nullopt; }
 

@@ -14,7 +14,7 @@
 namespace deed {
 namespace {
 
-// Returns the response bytes for one batch.
+// Returns the response bytes for one batch. If it is null, they are the bytes of the only file.
 using BatchEncoder = std::function<Task<Result<Cord>>(ReadResult& batch, bool is_last)>;
 
 // `memory` covers the result.
@@ -23,7 +23,23 @@ Task<Result<Cord>> ReadEncodedBatch(ReadStream& stream, const BatchEncoder& enco
   memory.SetSize(0);
   DEED_CO_ASSIGN_OR_RETURN(ReadResult batch, co_await stream.ReadNext());
   memory = std::move(batch.memory);
+  if (!encode) {
+    co_return batch.TakeBytes();
+  }
   co_return co_await encode(batch, stream.IsDone());
+}
+
+// An idle client of a file holds no batch. An encoder has state, so its output cannot be repeated.
+Task<Status> WriteBatch(ApiRequest& request, ReadStream& stream, const BatchEncoder& encode,
+                        Cord bytes) {
+  if (encode) {
+    return request.exchange.WriteBody(std::move(bytes));
+  }
+  return request.exchange.WriteRepeatableBody(std::move(bytes),
+                                              [&request, &stream](size_t unsent_bytes) {
+                                                stream.Rewind(unsent_bytes);
+                                                request.memory.SetSize(0);
+                                              });
 }
 
 // Sends the head only after the first batch is verified, so that most errors get a status code.
@@ -36,9 +52,14 @@ Task<Status> StreamResponse(ApiRequest& request, const Part& part, ReadPlan plan
     DEED_CO_ASSIGN_OR_RETURN(response.body,
                              co_await ReadEncodedBatch(*stream, encode, request.memory));
   }
+  Cord first_bytes =
+      content_length > kMaxBodyBytesWithHead ? std::exchange(response.body, Cord()) : Cord();
   request.is_response_started = true;
   DEED_CO_RETURN_IF_ERROR(
       co_await request.exchange.StartResponse(std::move(response), content_length));
+  if (!first_bytes.empty()) {
+    DEED_CO_RETURN_IF_ERROR(co_await WriteBatch(request, *stream, encode, std::move(first_bytes)));
+  }
   while (has_body && !stream->IsDone()) {
     Result<Cord> bytes = co_await ReadEncodedBatch(*stream, encode, request.memory);
     if (!bytes.ok()) {
@@ -46,7 +67,7 @@ Task<Status> StreamResponse(ApiRequest& request, const Part& part, ReadPlan plan
                        bytes.status().message());
       co_return bytes.status();
     }
-    DEED_CO_RETURN_IF_ERROR(co_await request.exchange.WriteBody(*std::move(bytes)));
+    DEED_CO_RETURN_IF_ERROR(co_await WriteBatch(request, *stream, encode, *std::move(bytes)));
   }
   co_return Status();
 }
@@ -96,10 +117,6 @@ uint64_t EstimateFileListBytes(const Part& part) {
   return bytes;
 }
 
-Task<Result<Cord>> JoinBatchContents(ReadResult& batch, bool /*is_last*/) {
-  co_return batch.TakeBytes();
-}
-
 }  // namespace
 
 Task<Status> HandleResolve(ApiRequest& request) {
@@ -140,7 +157,7 @@ Task<Status> HandleReadFile(ApiRequest& request) {
   }
   co_return co_await StreamResponse(request, *part, ReadPlan(*file, interval.begin, interval.end),
                                     std::move(response), interval.end - interval.begin,
-                                    JoinBatchContents);
+                                    /*encode=*/nullptr);
 }
 
 Task<Status> HandleReadArchive(ApiRequest& request) {

@@ -31,6 +31,8 @@ class ReadAheadWindow {
   }
 
   void ShrinkToMinimum() { SetSize(kMinSize); }
+  // Leaves all batches to the other streams, until this one reads ahead again.
+  void ReleaseShare() { SetSize(0); }
 
  private:
   void AdaptSize(bool is_first_ready, bool is_recent_ready);

@@ -30,7 +30,10 @@ class ReadPlan {
       : files_(&file, 1), offset_(begin_offset), omitted_tail_bytes_(file.size - end_offset) {}
 
   bool IsDone() const { return files_.empty(); }
-  ReadBatch TakeBatch();
+  // `max_bytes` divides kReadBatchBytes.
+  ReadBatch TakeBatch(uint64_t max_bytes = kReadBatchBytes);
+  // Requires that more than `size` bytes of the first file remain.
+  void SkipBytes(uint64_t size);
 
  private:
   std::span<const FileInfo> files_;

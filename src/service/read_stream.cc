@@ -13,6 +13,9 @@ constexpr Duration kMaxConsumerDelay = 1s;
 // Far below the timeouts of clients, which see no byte of a batch before it is verified.
 constexpr Duration kTargetBatchLatency = 2s;
 
+// A stream then discards at most this much more than its consumer has taken since its last Rewind.
+constexpr uint64_t kResumedBatchBytes = kReadBatchBytes / 16;
+
 // Returns how many batches may be in flight, if one of `batch_count` has taken `latency`.
 size_t CountLinkBatches(size_t batch_count, Duration latency) {
   const size_t count = batch_count * kTargetBatchLatency / std::max<Duration>(latency, 1ms);
@@ -33,7 +36,8 @@ Task<Result<ReadResult>> ReadStream::ReadNext() {
   idle_timer_.CancelAll();
   if (reads_.empty()) {
     ReadPlan remaining_plan = plan_;
-    ReadResult next{.batch = remaining_plan.TakeBatch(), .memory = MemoryReservation(account_)};
+    ReadResult next{.batch = remaining_plan.TakeBatch(max_batch_bytes_),
+                    .memory = MemoryReservation(account_)};
     DEED_CO_RETURN_IF_ERROR(co_await transfers_.WaitForMemory(
         runtime_, next.memory, MemoryClass::kRead, next.batch.size, timeout_));
     StartRead(remaining_plan, std::move(next));
@@ -42,6 +46,9 @@ Task<Result<ReadResult>> ReadStream::ReadNext() {
   window_.AdaptSize(reads_);
   PendingRead read = std::move(reads_.front());
   reads_.pop_front();
+  last_plan_ = read.previous_plan;
+  last_batch_bytes_ = read.result.batch.size;
+  max_batch_bytes_ = std::min(2 * max_batch_bytes_, kReadBatchBytes);
   const bool is_first = std::exchange(is_first_, false);
   const bool was_ready = read.IsReady();
   DEED_CO_ASSIGN_OR_RETURN(read.result.contents, co_await read.contents.Take());
@@ -58,6 +65,21 @@ Task<Result<ReadResult>> ReadStream::ReadNext() {
   co_return std::move(read.result);
 }
 
+void ReadStream::Rewind(uint64_t size) {
+  DEED_CHECK(size <= last_batch_bytes_);
+  idle_timer_.CancelAll();
+  if (size > 0) {
+    plan_ = last_plan_;
+    plan_.SkipBytes(last_batch_bytes_ - size);
+  } else if (!reads_.empty()) {
+    plan_ = reads_.front().previous_plan;
+  }
+  runtime_.Count<"service.discarded_read_batches">(reads_.size());
+  reads_.clear();
+  max_batch_bytes_ = kResumedBatchBytes;
+  window_.ReleaseShare();
+}
+
 void ReadStream::StartRead(ReadPlan remaining_plan, ReadResult result) {
   auto task = std::make_unique<TaskScope>(runtime_);
   Future<Contents> contents =
@@ -67,8 +89,8 @@ void ReadStream::StartRead(ReadPlan remaining_plan, ReadResult result) {
 }
 
 void ReadStream::ReadAhead() {
-  while (!plan_.IsDone() && reads_.size() < link_batch_count_ &&
-         window_.HasCapacity(reads_.size())) {
+  while (!plan_.IsDone() && max_batch_bytes_ == kReadBatchBytes &&
+         reads_.size() < link_batch_count_ && window_.HasCapacity(reads_.size())) {
     ReadPlan remaining_plan = plan_;
     ReadResult next{.batch = remaining_plan.TakeBatch(), .memory = MemoryReservation(account_)};
     if (!next.memory.TryResize(MemoryClass::kReadAhead, next.batch.size)) {

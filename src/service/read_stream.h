@@ -53,6 +53,10 @@ class ReadStream {
   // Returns an empty batch if IsDone(). After an error, the stream can only be destroyed.
   Task<Result<ReadResult>> ReadNext();
 
+  // For a consumer that has become idle: frees all batches, and makes the stream continue with the
+  // last `size` bytes of the batch that ReadNext has returned. Requires a plan of one file.
+  void Rewind(uint64_t size);
+
  private:
   struct PendingRead {
     bool IsReady() const { return contents.IsReady(); }
@@ -71,6 +75,10 @@ class ReadStream {
   Runtime& runtime_;
   RangeReader read_ranges_;
   ReadPlan plan_;
+  ReadPlan last_plan_ = plan_;  // It starts with the batch that ReadNext has returned.
+  uint64_t last_batch_bytes_ = 0;
+  // It is small after a Rewind, and doubles with each batch. Only full batches are read ahead.
+  uint64_t max_batch_bytes_ = kReadBatchBytes;
   std::shared_ptr<MemoryAccount> account_;
   TransferQueue& transfers_;
   Duration timeout_;

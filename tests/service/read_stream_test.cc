@@ -46,6 +46,17 @@ TEST_F(ReadStreamTest, StalledConsumerKeepsOneBatchAndMissesNone) {
   EXPECT_TRUE(stream_.IsDone());
 }
 
+TEST_F(ReadStreamTest, RewindFreesAllBatchesAndResumesWithSmallOnes) {
+  ASSERT_TRUE(runtime_.Run(stream_.ReadNext()).ok());
+  stream_.Rewind(kReadBatchBytes - 5);
+  EXPECT_EQ(account_->reserved_bytes, 0);
+  EXPECT_EQ(total_window_size_, 0);
+  EXPECT_EQ(runtime_.Run(stream_.ReadNext())->contents.front(), "5");
+  EXPECT_EQ(account_->reserved_bytes, 0);
+  stream_.Rewind(0);
+  EXPECT_EQ(runtime_.Run(stream_.ReadNext())->contents.front(), std::to_string(256 << 10));
+}
+
 TEST_F(ReadStreamTest, ReadAheadDoesNotDelayBatchesOnASlowLink) {
   // The batches in flight share a link that carries one per second.
   int running_count = 0;
