@@ -59,6 +59,4 @@ In return, a caller whose clock is more than about 0.7 s ahead waits for its cla
 
 ## Remaining gap
 
-A process that resumes from a memory snapshot has forgotten the claims that it granted after the snapshot, and notices that only with its first write. Until then, it can grant a reused
-id again, if the id is below the lease in that snapshot. The process has no input that tells it apart from one that never stopped, so only a store request before each grant could
-exclude this. That request is the delay which the lease removes. Aligned ids are not affected, nor is a retry, which always has the same home.
+A process that resumed from a memory snapshot could grant an id again. [A witness](bugs/restored_leader_misses_reused_id.md) has closed that gap.

@@ -41,6 +41,8 @@ the seeds that ran; `AttemptOracle` holds `src/attempt` to S1-S3 regardless of w
 `claim_kept_in_new_generation` is declared redundant too. It needs a lost claim and a split during one delayed try, which 700 seeds of the id scenario did not reach.
 `IdClaimTest.AClaimDoesNotCountInANewGeneration` and the model cover that rule.
 
+`early_grant_after_failed_round` and `round_without_reservation` need a memory snapshot in the middle of a request, which the simulator cannot take. Only `claim_witness.pml` catches them.
+
 ## Result
 
 `./run mutants` at commit 0a1a45b caught all 74 mutants, none of them by a crash: 52 by a promise check or the history checker, 17 by a

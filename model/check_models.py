@@ -37,6 +37,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "follower.pml": [[]],
     "shard_map.pml": [[]],
     "id_claims.pml": [["SCENARIO_RETRY"], ["SCENARIO_ABORT"]],
+    "claim_witness.pml": [[]],
     "published_cut.pml": [[]],
     "abandoned_try.pml": [[]],
     "views.pml": [[]],

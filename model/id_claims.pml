@@ -6,6 +6,7 @@
  *   - At most one operation is executed (S48, S109, S110).
  *   - An operation is not executed, earlier or later, if a call has reported its id as aborted or
  *     as reused.
+ *   - A submission is reported as aborted only after an abort (S140).
  *
  * Bounds: 3 shards, of which shard 0 is that of the id. One try of each operation, with any homes;
  * a retry of operation 1 or an abort; a wait; two changes of the leader, by takeover or by
@@ -151,6 +152,12 @@ inline fence(shard) {
     }
 }
 
+#ifdef MUTANT_OWN_CLAIM_REPORTED_AS_ABORT
+#define IS_REPORTED_AS_ABORTED (reply == ABORTED || reply == CLAIMED(operation))
+#else
+#define IS_REPORTED_AS_ABORTED (reply == ABORTED)
+#endif
+
 proctype submit(byte operation) {
     byte reply;
     bit known_generation;
@@ -196,7 +203,12 @@ execute:
 #endif
         goto start
     }
-    :: reply == ABORTED || reply == CLAIMED(operation) -> abort_in_all_shards()
+    :: IS_REPORTED_AS_ABORTED ->
+#ifndef SCENARIO_ABORT
+        assert(false);
+#endif
+        abort_in_all_shards()
+    :: d_step { reply == CLAIMED(operation) -> report_rejection(operation) }
     :: d_step { DIGEST(reply) == 3 - operation -> report_rejection(operation) }
     :: else
     fi

@@ -5,8 +5,10 @@
 #include <set>
 
 #include "node/node_components.h"
+#include "routing/early_claims.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
+#include "sim/cluster/forgotten_claim.h"
 #include "sim/random_source.h"
 #include "sim/reporter.h"
 
@@ -24,6 +26,7 @@ struct Use {
   std::set<std::string> namespace_names;
   bool is_reported_committed = false;
   bool is_reported_rejected = false;  // Refused, or an error.
+  bool is_reported_aborted = false;
 };
 
 // The final outcome of a wait or an abort.
@@ -57,6 +60,8 @@ class OperationIdScenario {
       RunCalls(random_.DrawDuration(300ms, 2s));
       DisturbNode(random_.DrawElement(nodes_));
     }
+    RunCalls(3s);
+    ForgetClaim();
     cluster_.scheduler().RunFor(20s);
     ReuseCommittedIds();
     cluster_.scheduler().RunFor(30s);
@@ -96,6 +101,17 @@ class OperationIdScenario {
       return node.tasks().Spawn(LookUp(node, recent.id, random_.DrawBool(0.8) ? "t" : "a"));
     }
     node.tasks().Spawn(Submit(node, random_.DrawBool(0.6) ? AddUse(recent.id) : recent));
+  }
+
+  void ForgetClaim() {
+    SimNode& node = *nodes_.front();
+    Use& use = AddUse(node.core().CreateOperationId());
+    use.namespace_names = {"t"};
+    const Put put{"t", use.part_name, *node.Run(node.StageFiles({{"data", kContent}}))};
+    use.is_reported_committed = CommitWithForgottenClaim(nodes_, put, use.id);
+    if (random_.DrawBool(0.5)) {
+      ReleaseShards(*random_.DrawElement(nodes_));
+    }
   }
 
   void ReuseCommittedIds() {
@@ -173,12 +189,14 @@ class OperationIdScenario {
     if (const SessionPointer session = node.core().components().own_log.GetSession()) {
       const auto shards = session->shards();
       for (const auto& [id, shard] : shards) {
-        node.tasks().Spawn(ReleaseShard(session, shard, node.runtime().GetTime() + 10s));
+        node.tasks().Spawn(ReleaseShard(node, session, shard));
       }
     }
   }
 
-  static Task<> ReleaseShard(SessionPointer session, ShardLeaderPointer shard, TimePoint deadline) {
+  static Task<> ReleaseShard(SimNode& node, SessionPointer session, ShardLeaderPointer shard) {
+    const TimePoint deadline = node.runtime().GetTime() + 10s;
+    co_await CloseClaimLease(node.core().components().claim_witness, shard, deadline);
     std::ignore = co_await session->Release(shard, deadline, "");
   }
 
@@ -193,13 +211,17 @@ class OperationIdScenario {
                     outcome.ok() ? GetOutcomeName(outcome->kind) : outcome.status().message());
     use.is_reported_committed |= outcome.ok() && outcome->kind == OutcomeKind::kCommitted;
     use.is_reported_rejected |= !outcome.ok() || outcome->kind == OutcomeKind::kRefused;
+    use.is_reported_aborted |= outcome.ok() && outcome->reason == Reason::kAborted;
   }
 
   Task<> LookUp(SimNode& node, OperationId id, std::string namespace_name) {
     const OperationRequest request{namespace_name, id, 3s};
-    const Result<Outcome> outcome =
-        co_await (random_.DrawBool(0.5) ? node.core().AbortOperation(request)
-                                        : node.core().WaitForOperation(request));
+    const bool is_abort = random_.DrawBool(0.5);
+    if (is_abort) {
+      aborted_ids_.insert(id);
+    }
+    const Result<Outcome> outcome = co_await (is_abort ? node.core().AbortOperation(request)
+                                                       : node.core().WaitForOperation(request));
     if (outcome.ok() && outcome->kind != OutcomeKind::kUnresolved) {
       reporter_.Trace("{} {} in {}: {}", node.address(), id.ToString(), namespace_name,
                       GetOutcomeName(outcome->kind));
@@ -234,6 +256,9 @@ class OperationIdScenario {
       reporter_.Check(is_committed ? !use.is_reported_rejected : !use.is_reported_committed,
                       "promise 3: {} is {}, against an answer to operation {}", use.part_name,
                       is_committed ? "bound" : "absent", use.id.ToString());
+      reporter_.Check(!use.is_reported_aborted || aborted_ids_.contains(use.id),
+                      "S140: operation {} was reported as aborted without an abort",
+                      use.id.ToString());
       reporter_.Check(!is_committed || use.id.PermitsHome(home),
                       "S111: the aligned id {} has committed in another home", use.id.ToString());
     }
@@ -253,6 +278,7 @@ class OperationIdScenario {
   const uint64_t id_lag_ms_ = random_.DrawOneOf({0, 20'000});
   std::deque<Use> uses_;
   std::vector<Lookup> lookups_;
+  std::set<OperationId> aborted_ids_;
   Cluster cluster_;
   Reporter reporter_;
   std::vector<SimNode*> nodes_;

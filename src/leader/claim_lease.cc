@@ -16,6 +16,8 @@ constexpr uint64_t kMinClaimLeaseMs = 1000;
 constexpr uint64_t kMaxClaimLeaseMs = 10'000;
 constexpr uint64_t kClaimIntervalsPerLease = 4;
 constexpr uint64_t kMinLeaseExtensionMs = 250;
+// A request that fails leaves its reservation.
+constexpr size_t kMaxReservedIdCount = 65'536;
 
 uint64_t ReadEndTimeMs(const NamespaceState& state) {
   pb::ClaimLease lease;
@@ -27,14 +29,42 @@ uint64_t ReadEndTimeMs(const NamespaceState& state) {
 
 }  // namespace
 
-ClaimLease::ClaimLease(const NamespaceState& state) : inherited_end_ms_(ReadEndTimeMs(state)) {}
+ClaimLease::ClaimLease(const NamespaceState& state) : adopted_end_ms_(ReadEndTimeMs(state)) {}
+
+void ClaimLease::SetChain(uint64_t chain_id) {
+  if (std::exchange(chain_id_, chain_id) != chain_id) {
+    inherited_end_ms_ = std::max(inherited_end_ms_, appended_end_ms_);
+  }
+}
+
+void ClaimLease::Reserve(const OperationId& id, uint64_t mutation_digest) {
+  if (reserved_digests_.size() >= kMaxReservedIdCount) {
+    inherited_end_ms_ = appended_end_ms_;
+    reserved_digests_.clear();
+  }
+  reserved_digests_.try_emplace(id, mutation_digest);
+}
+
+void ClaimLease::CheckReservation(const OperationId& id, uint64_t mutation_digest) {
+  const auto entry = reserved_digests_.find(id);
+  if (entry != reserved_digests_.end() && entry->second != mutation_digest) {
+    inherited_end_ms_ = std::max(inherited_end_ms_, id.GetTimestampMs() + 1);
+  }
+  DEED_CHECK(inherited_end_ms_ <= appended_end_ms_);
+}
+
+bool ClaimLease::Close() {
+  is_closed_ = true;
+  return appended_end_ms_ > inherited_end_ms_;
+}
 
 std::optional<uint64_t> ClaimLease::RecordClaim(uint64_t now_ms, uint64_t effective_position) {
   const uint64_t previous_ms = std::exchange(last_claim_time_ms_, now_ms).value_or(now_ms);
   const uint64_t interval_ms = now_ms - std::min(now_ms, previous_ms);
   const uint64_t end_time_ms =
       now_ms + std::min(kMinClaimLeaseMs + kClaimIntervalsPerLease * interval_ms, kMaxClaimLeaseMs);
-  if (effective_position < position_ || end_time_ms < appended_end_ms_ + kMinLeaseExtensionMs) {
+  if (chain_id_ == 0 || is_closed_ || effective_position < position_ ||
+      end_time_ms < appended_end_ms_ + kMinLeaseExtensionMs) {
     return std::nullopt;
   }
   return end_time_ms;
@@ -58,10 +88,13 @@ void ClaimLease::RecordRenewal(uint64_t end_time_ms, uint64_t position) {
 }
 
 std::optional<Change> ClaimLease::CreateRelease(const NamespaceState& state, Change change) const {
-  if (appended_end_ms_ == inherited_end_ms_) {
+  if (!is_closure_confirmed_ || appended_end_ms_ == inherited_end_ms_) {
     return std::nullopt;
   }
-  return CreateChange(state, std::move(change), inherited_end_ms_);
+  // A reserved id may have been granted before a restore.
+  const uint64_t reserved_end_ms =
+      reserved_digests_.empty() ? 0 : reserved_digests_.rbegin()->first.GetTimestampMs() + 1;
+  return CreateChange(state, std::move(change), std::max(inherited_end_ms_, reserved_end_ms));
 }
 
 }  // namespace deed

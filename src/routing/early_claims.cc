@@ -27,13 +27,41 @@ bool MayHaveLostClaim(const ShardLeader& shard, const pb::Operation& operation) 
          IsLeasedId(shard.control(), id);
 }
 
-bool TryGrantEarly(LogSession& session, ShardLeader& shard, const pb::Operation& operation,
-                   const pb::Reply& reply) {
+bool NeedsWitness(const ShardLeader& shard, const pb::Operation& operation) {
   const OperationId id{CopyBytes<16>(operation.operation_id())};
+  return operation.mutation_digest() != 0 &&
+         shard.claim_lease().NeedsWitness(id.GetTimestampMs()) && IsLeasedId(shard.control(), id);
+}
+
+Task<Status> WitnessClaim(ClaimWitness& witness, ShardLeaderPointer shard,
+                          const pb::Operation& operation, TimePoint deadline) {
+  const OperationId id{CopyBytes<16>(operation.operation_id())};
+  ClaimLease& lease = shard->claim_lease();
+  lease.Reserve(id, operation.mutation_digest());
+  DEED_CO_RETURN_IF_ERROR(co_await witness.RunRound(deadline));
+  lease.SetChain(witness.GetChainId());
+  lease.CheckReservation(id, operation.mutation_digest());
+  co_return Status();
+}
+
+Task<> CloseClaimLease(ClaimWitness& witness, ShardLeaderPointer shard, TimePoint deadline) {
+  ClaimLease& lease = shard->claim_lease();
+  if (lease.Close() && (co_await witness.RunRound(deadline)).ok()) {
+    lease.SetChain(witness.GetChainId());
+    lease.ConfirmClosure();
+  }
+}
+
+bool TryGrantEarly(ClaimWitness& witness, LogSession& session, ShardLeader& shard,
+                   const pb::Operation& operation, const pb::Reply& reply) {
+  const OperationId id{CopyBytes<16>(operation.operation_id())};
+  ClaimLease& lease = shard.claim_lease();
+  lease.EraseReservation(id);
   if (!IsGrantedHomeClaim(operation, reply) || !IsLeasedId(shard.control(), id)) {
     return false;
   }
-  ClaimLease& lease = shard.claim_lease();
+  witness.StartChain();
+  lease.SetChain(witness.GetChainId());
   const uint64_t effective_position = session.writer().effective_position();
   if (const std::optional<uint64_t> end_time_ms =
           lease.RecordClaim(session.retention().CreateTimestampMs(), effective_position)) {

@@ -78,7 +78,8 @@ std::optional<CreditClaim> GetCreditClaim(const PeerRequest& request) {
 
 Executor::Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention,
                    PlacementPolicy& placement, OperationPreparer& preparer, OutcomeFinder& outcomes,
-                   AdmissionController& admission, const Resharder& resharder)
+                   AdmissionController& admission, const Resharder& resharder,
+                   ClaimWitness& witness)
     : runtime_(runtime),
       own_log_(own_log),
       retention_(retention),
@@ -86,7 +87,8 @@ Executor::Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention,
       preparer_(preparer),
       outcomes_(outcomes),
       admission_(admission),
-      resharder_(resharder) {}
+      resharder_(resharder),
+      witness_(witness) {}
 
 TimePoint Executor::GetTryDeadline(uint64_t timeout_ms) const {
   return runtime_.GetTime() + std::chrono::milliseconds(std::min(timeout_ms, kMaxTryDurationMs));
@@ -129,6 +131,9 @@ double Executor::GetLogFraction() const {
 Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint deadline,
                                         RequiredProof& proof, PartPointer* resolved_part) {
   const pb::Request& message = request.message;
+  if (message.has_witness_round()) {
+    co_return witness_.ServeRound(message.witness_round());
+  }
   // A delay in the queue would make the comparison of the clocks inconclusive.
   if (message.view_query().has_sample_after_index()) {
     ShardLeaderPointer shard = own_log_.Find(ShardId(message.namespace_name()));
@@ -174,6 +179,7 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
   }
   Status status;
   if (message.has_release_term() && message.release_term() == shard->term()) {
+    co_await CloseClaimLease(witness_, shard, deadline);
     status = co_await session->Release(shard, deadline, message.successor_address());
   }
   co_return status.ok() ? MakeReply(pb::Reply::OK) : MakeErrorReply(status);
@@ -215,12 +221,17 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
       status = co_await outcomes_.ReadMissingState(log, home, execution.search, deadline);
       continue;
     }
+    if (reply->code() == pb::Reply::NO_RECEIPT && NeedsWitness(*home, preparation.operation) &&
+        std::exchange(execution.witnessed_term, home->term()) != home->term()) {  // S139
+      status = co_await WitnessClaim(witness_, home, preparation.operation, deadline);
+      continue;
+    }
     reply = reply->code() == pb::Reply::NO_RECEIPT ? TryAppend(execution, *home, request)
                                                    : RepeatOutcome(execution, *std::move(reply));
     if (reply) {
       reply->set_may_have_lost_claim(MayHaveLostClaim(*home, preparation.operation));
       if (reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
-        if (TryGrantEarly(log, *home, preparation.operation, *reply)) {
+        if (TryGrantEarly(witness_, log, *home, preparation.operation, *reply)) {
           runtime_.Count<"node.early_claims">();
         } else {
           proof = outcomes_.CreateProof(preparation.session, home, *reply, deadline);

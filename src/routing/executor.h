@@ -4,6 +4,7 @@
 
 #include "leader/required_proof.h"
 #include "peer/admission_controller.h"
+#include "routing/claim_witness.h"
 #include "routing/operation_preparation.h"
 #include "routing/outcome_finder.h"
 #include "sharding/resharder.h"
@@ -27,7 +28,7 @@ class Executor {
  public:
   Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention, PlacementPolicy& placement,
            OperationPreparer& preparer, OutcomeFinder& outcomes, AdmissionController& admission,
-           const Resharder& resharder);
+           const Resharder& resharder, ClaimWitness& witness);
 
   // Returns the deadline of a try whose caller waits for `timeout_ms`. Its bound limits the time
   // for which one try can defer a release or hold back the collector.
@@ -48,7 +49,8 @@ class Executor {
     Preparation preparation;
     OutcomeSearch search;
     Preparation::Need need = Preparation::Need::kNothing;
-    bool is_appended = false;  // As a large record, whose receipt the search will find.
+    bool is_appended = false;     // As a large record, whose receipt the search will find.
+    uint64_t witnessed_term = 0;  // Of the home shard, at the last WitnessClaim.
   };
 
   // Returns the share of the log's capacity that is unproven.
@@ -74,6 +76,7 @@ class Executor {
   OutcomeFinder& outcomes_;
   AdmissionController& admission_;
   const Resharder& resharder_;
+  ClaimWitness& witness_;
 };
 
 }  // namespace deed

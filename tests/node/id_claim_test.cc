@@ -7,9 +7,11 @@
 #include "attempt/register.h"
 #include "data/staged_upload.h"
 #include "format/keys.h"
+#include "format/shard_name.h"
 #include "node/node_components.h"
 #include "routing/operation_encoding.h"
 #include "service/restore.h"
+#include "sim/cluster/forgotten_claim.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -311,6 +313,45 @@ TEST_F(IdClaimTest, APlainIdWaitsForOneWriteInASplitNamespace) {
   Split("t");
   const Duration aligned_latency = MeasurePublishes(/*has_plain_ids=*/false);
   EXPECT_LT(MeasurePublishes(/*has_plain_ids=*/true), 1.2 * aligned_latency);
+}
+
+TEST_F(IdClaimTest, ALeaderThatIsRestoredFromAMemorySnapshotDetectsAReuse) {
+  Split("t");
+  sim::SimNode& node = GetNode();
+  int forgotten_count = 0;
+  for (int round = 0; round < 12; ++round) {
+    MeasurePublishes(/*has_plain_ids=*/true);  // Renews the leases.
+    const OperationId id = CreateId();
+    if (sim::CommitWithForgottenClaim(nodes_, CreatePut(node, "t", id.ToString()), id)) {
+      ++forgotten_count;
+      const Put reuse = CreatePut(node, "t", fmt::format("reuse{}", round));
+      EXPECT_EQ(node.Run(node.core().Commit({{reuse}, id})).code(), StatusCode::kOperationIdReused);
+      EXPECT_THAT(ExpectOutcome(Wait("t", id)), IsCommitted());
+    }
+  }
+  EXPECT_GE(forgotten_count, 3);
+}
+
+TEST_F(IdClaimTest, AnOperationThatARejectedUseHasStoppedIsReportedAsReused) {
+  Split("t");
+  sim::SimNode& node = GetNode();
+  ASSERT_THAT(Publish(node, "t", "part"), IsCommitted());
+  NodeComponents& components = node.core().components();
+  const OperationId id = CreateId();
+  pb::Request fence;
+  pb::Operation& claim = *fence.mutable_execute() =
+      EncodeTransaction({Remove{"t", "part"}})->operation;
+  claim.set_operation_id(std::string(ViewBytes(id.bytes)));
+  const pb::ShardMap map = components.shard_maps.Get("t");
+  fence.set_namespace_name(GetShardName("t", GetHomeShard(map, "t", claim)));
+  fence.set_generation(GetCurrentGeneration(map));
+  fence.set_is_id_fenced(true);
+  claim.clear_mutations();
+  ASSERT_TRUE(node.Run(components.sender.SendAbort(fence, kNoDeadline)).ok());
+
+  EXPECT_EQ(node.Run(node.core().Commit({{Remove{"t", "part"}}, id})).code(),
+            StatusCode::kOperationIdReused);
+  EXPECT_TRUE(node.Run(node.core().Resolve({"t", "part"})).ok());
 }
 
 TEST_F(IdClaimTest, AClaimDoesNotCountInANewGeneration) {

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "peer/peer_client.h"
+#include "placement/member_table.h"
+#include "runtime/coalescer.h"
+
+namespace deed {
+
+// Shows without a store request that this process has not been restored from a memory snapshot
+// (S139). One peer, the witness, counts the rounds of a chain. A restored process has forgotten
+// its later rounds, so it states a lower count than the witness has.
+class ClaimWitness {
+ public:
+  ClaimWitness(Runtime& runtime, PeerClient& peers, const MemberTable& members)
+      : runtime_(runtime), peers_(peers), members_(members) {}
+
+  // Waits for a round that starts after this call. Concurrent callers share one. A round that fails
+  // changes the id of the chain. Fails only at `deadline`.
+  Task<Status> RunRound(TimePoint deadline) { return rounds_.Run(deadline); }
+
+  // Starts a chain in the background, unless there is one.
+  void StartChain();
+
+  // Returns 0 without a chain.
+  uint64_t GetChainId() const {
+    return next_round_.round_count() == 0 ? 0 : next_round_.chain_id();
+  }
+
+  // The side of the witness.
+  pb::Reply ServeRound(const pb::Request::WitnessRound& round);
+
+  const std::string& witness_address() const { return witness_address_; }
+  const pb::Request::WitnessRound& next_round() const { return next_round_; }
+
+ private:
+  std::string SelectWitness();
+  Task<Status> SendRound();
+
+  Runtime& runtime_;
+  PeerClient& peers_;
+  const MemberTable& members_;
+  std::string witness_address_;
+  pb::Request::WitnessRound next_round_;
+  std::map<uint64_t, uint64_t> round_counts_;  // Of the chains of other nodes, by id.
+  Coalescer rounds_{runtime_, [this] { return SendRound(); }};
+  TaskScope first_rounds_{runtime_};
+};
+
+}  // namespace deed
