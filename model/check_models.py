@@ -35,6 +35,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "shard_commit.pml": [[]],
     "shard_cut.pml": [[]],
     "follower.pml": [[]],
+    "min_revision.pml": [[]],
     "shard_map.pml": [[]],
     "id_claims.pml": [["SCENARIO_RETRY"], ["SCENARIO_ABORT"]],
     "claim_witness.pml": [[]],

@@ -42,6 +42,21 @@ bool IsPageOfState(const PartPage& page, const ListOptions& options, const Versi
          std::ranges::equal(listed, expected | std::views::take(options.limit));
 }
 
+// Returns the time at which `outcome` has bound `name` in its home, or 0 if no state shows that.
+int64_t FindBindingTimeNs(const NamespaceModel& home, const Outcome& outcome,
+                          const std::string& name) {
+  for (const NamespaceModel::State& state : home.states) {
+    const auto entry = state.versions.find(name);
+    const auto is_entry = [&](const BoundName& bound) {
+      return bound.namespace_name == outcome.home_namespace && bound.version == entry->second;
+    };
+    if (entry != state.versions.end() && std::ranges::any_of(outcome.parts, is_entry)) {
+      return state.start_ns;
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 history::ObservedPart ConvertPart(const PartInfo& info) {
@@ -161,30 +176,74 @@ Task<> CheckedReader::ReadRandomRange(const Part& part, const FileMap& files,
 
 Task<Result<PartPage>> CheckedReader::ListParts(std::string namespace_name, ListOptions options,
                                                 std::chrono::milliseconds timeout) {
-  history::Listing event{.interval = {.start_ns = context_.reporter.TakeTimestamp()},
-                         .namespace_name = namespace_name,
-                         .prefix = options.prefix,
-                         .start_after = options.start_after};
+  const int64_t start_ns = context_.reporter.TakeTimestamp();
   Result<PartPage> page =
       co_await node_.core().ListParts(namespace_name, options, context_.GetTime() + timeout);
-  if (!page.ok()) {
+  if (page.ok()) {
+    CheckListing(namespace_name, options, start_ns, *page);
+  } else {
     CheckFailure("list", page.status());
-    co_return page;
   }
-  event.interval.end_ns = context_.reporter.TakeTimestamp();
-  event.is_truncated = page->is_truncated;
-  event.revision = page->revision;
-  std::ranges::transform(page->parts, std::back_inserter(event.parts), ConvertPart);
+  co_return page;
+}
+
+void CheckedReader::CheckListing(const std::string& namespace_name, const ListOptions& options,
+                                 int64_t start_ns, const PartPage& page) {
+  history::Listing event{.interval = {start_ns, context_.reporter.TakeTimestamp()},
+                         .namespace_name = namespace_name,
+                         .prefix = options.prefix,
+                         .start_after = options.start_after,
+                         .is_truncated = page.is_truncated,
+                         .revision = page.revision};
+  std::ranges::transform(page.parts, std::back_inserter(event.parts), ConvertPart);
   if (options.delimiter.empty()) {  // The history has no common prefixes.
     context_.Record(node_, event);
   }
   const std::vector<size_t> state_indexes =
       FindStates(context_.catalog.GetNamespace(namespace_name), event.interval);
   CheckPage({namespace_name, options, state_indexes, state_indexes.back(),
-             context_.catalog.intents().FindCut(namespace_name, DecodeRevision(page->revision),
+             context_.catalog.intents().FindCut(namespace_name, DecodeRevision(page.revision),
                                                 event.interval)},
-            *page);
-  co_return page;
+            page);
+}
+
+Task<> CheckedReader::ResolveAfterCommit(CommitRevision commit, std::string name,
+                                         std::chrono::milliseconds timeout) {
+  const std::string& home = commit.outcome.home_namespace;
+  const Result<Part> part =
+      co_await node_.core().Resolve({.namespace_name = home,
+                                     .name = name,
+                                     .timeout = timeout,
+                                     .min_revision = commit.outcome.revision});
+  if (!part.ok() && part.code() != StatusCode::kNotFound) {
+    CheckFailure("resolve with min_revision", part.status());
+    co_return;
+  }
+  const int64_t start_ns =
+      std::max(commit.min_state_time_ns,
+               FindBindingTimeNs(context_.catalog.GetNamespace(home), commit.outcome, name) + 1);
+  CheckResolve(home, name, start_ns, part.ok() ? &*part : nullptr);
+}
+
+Task<> CheckedReader::ListAfterCommit(CommitRevision commit, std::chrono::milliseconds timeout) {
+  const std::string& home = commit.outcome.home_namespace;
+  const Result<PartPage> page = co_await node_.core().ListParts(
+      home, {.min_revision = commit.outcome.revision}, context_.GetTime() + timeout);
+  if (!page.ok()) {
+    CheckFailure("list with min_revision", page.status());
+    co_return;
+  }
+  const pb::RevisionToken bound = DecodeRevision(commit.outcome.revision);
+  const pb::RevisionToken listed = DecodeRevision(page->revision);
+  const bool is_sole_shard = listed.shards_size() == 1;
+  context_.reporter.Check(
+      !is_sole_shard || bound.shards().empty() || bound.shards(0).id() != 0 ||
+          bound.shards(0).position().index() <= listed.shards(0).position().index(),
+      "S148: {} listed {} at a position before min_revision", node_.address(), home);
+  // The oracle orders a transaction with two phases by its decision, and a shard by its resolution.
+  if (!is_sole_shard || context_.cluster.GetCounters()["shard.commits"] == 0) {
+    CheckListing(home, {}, commit.min_state_time_ns, *page);
+  }
 }
 
 Task<> CheckedReader::ContinueListing(std::chrono::milliseconds timeout) {

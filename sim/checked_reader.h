@@ -29,6 +29,11 @@ class CheckedReader {
 
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
                                    std::chrono::milliseconds timeout);
+  // These pass the revision of `commit` as `min_revision`. The history has them as calls that have
+  // started with that commit (S148).
+  Task<> ResolveAfterCommit(CommitRevision commit, std::string name,
+                            std::chrono::milliseconds timeout);
+  Task<> ListAfterCommit(CommitRevision commit, std::chrono::milliseconds timeout);
   // Reads the next page of one of the open listings, which any node may have started.
   Task<> ContinueListing(std::chrono::milliseconds timeout);
   Task<> ListNamespaces(std::chrono::milliseconds timeout);
@@ -37,6 +42,8 @@ class CheckedReader {
   // `part` is null for an absent name.
   void CheckResolve(const std::string& namespace_name, const std::string& name, int64_t start_ns,
                     const Part* part);
+  void CheckListing(const std::string& namespace_name, const ListOptions& options, int64_t start_ns,
+                    const PartPage& page);
   Task<> ReadRandomRange(const Part& part, const FileMap& files, std::chrono::milliseconds timeout);
   // Checks a read error that claims nothing about the pool's contents.
   void CheckFailure(std::string_view call_name, const Status& error);

@@ -3,6 +3,8 @@
 #include <span>
 #include <utility>
 
+#include "catalog/internal_parts.h"
+
 namespace deed::sim {
 namespace {
 
@@ -67,6 +69,14 @@ history::Outcome ConvertOutcome(OutcomeKind kind) {
                                          : history::Outcome::kRefused;
 }
 
+bool HasIntent(CatalogOracle& catalog, const std::string& namespace_name) {
+  return std::ranges::any_of(catalog.ListShards(namespace_name), [&](const std::string& shard) {
+    const auto& parts = catalog.GetShard(shard).parts;
+    const auto entry = parts.lower_bound(std::string(kIntentPrefix));
+    return entry != parts.end() && entry->first.starts_with(kIntentPrefix);
+  });
+}
+
 }  // namespace
 
 PlannedOperation& CheckedWriter::CreateOperation(std::vector<PlannedMutation> mutations) {
@@ -79,6 +89,10 @@ PlannedOperation& CheckedWriter::CreateOperation(std::vector<PlannedMutation> mu
     operation.id = OperationId::Derive(
         operation.id.GetTimestampMs(), operation.key,
         context_.random.DrawBool(0.5) ? operation.last_try_time_ms : std::nullopt);
+  }
+  // A revision may lack a transaction that is decided, but is not yet resolved and acknowledged.
+  if (!HasIntent(context_.catalog, operation.home_namespace)) {
+    operation.min_state_time_ns = context_.reporter.TakeTimestamp();
   }
   context_.catalog.transactions().AddOperation(operation.id, std::move(converted));
   return operation;
@@ -205,6 +219,11 @@ Task<Outcome> CheckedWriter::RunTry(PlannedOperation& operation, TryKind kind,
       "S111: operation {} was reported with home \"{}\"", operation.id.ToString(), reported_home);
   context_.catalog.CheckOutcome(*outcome);
   operation.is_final = true;
+  if (outcome->kind == OutcomeKind::kCommitted) {
+    reporter.Check(!outcome->revision.empty(), "S147: operation {} has no revision",
+                   operation.id.ToString());
+    context_.commit_revisions.push_back({*outcome, operation.min_state_time_ns});
+  }
   co_return *outcome;
 }
 

@@ -45,6 +45,9 @@ Task<> Client::Run(TimePoint end_time) {
       action = random_.DrawOneOf({Action::kResolve, Action::kList});
     }
     co_await RunAction(action);
+    if (!context_.commit_revisions.empty() && random_.DrawBool(0.15)) {
+      co_await RunReadsAfterCommit();
+    }
   }
 }
 
@@ -158,6 +161,20 @@ Task<> Client::RunResolve() {
   if (part.ok() && random_.DrawBool(0.6)) {
     std::ignore = co_await reader_.ReadPart(*part, DrawTimeout());
   }
+}
+
+Task<> Client::RunReadsAfterCommit() {
+  const CommitRevision commit = random_.DrawBool(0.7)
+                                    ? context_.commit_revisions.back()
+                                    : random_.DrawElement(context_.commit_revisions);
+  const Outcome& outcome = commit.outcome;
+  if (random_.DrawBool(0.3)) {
+    co_return co_await reader_.ListAfterCommit(commit, DrawTimeout());
+  }
+  std::string name = !outcome.parts.empty() && random_.DrawBool(0.7)
+                         ? random_.DrawElement(outcome.parts).name
+                         : planner_.DrawName(outcome.home_namespace, random_.DrawBool(0.8));
+  co_await reader_.ResolveAfterCommit(commit, std::move(name), DrawTimeout());
 }
 
 Task<> Client::RunOnEarlierPart(Action action) {

@@ -31,6 +31,7 @@ class Client {
   void RequestReadsOfChangedName(const PlannedOperation& operation);
   Task<> RunOnEarlierOperation(Action action);
   Task<> RunResolve();
+  Task<> RunReadsAfterCommit();
   Task<> RunOnEarlierPart(Action action);
   Task<> RunList();
   std::chrono::milliseconds DrawTimeout();

@@ -39,6 +39,14 @@ struct PlannedOperation {
   std::optional<uint64_t> last_try_time_ms;
   std::string key = {};
   bool is_final = false;  // A try has returned a committed or refused outcome.
+  // A read with its revision shows every transaction that was in effect at this time.
+  int64_t min_state_time_ns = 0;
+};
+
+// The revision of a commit, which any node may pass as a `min_revision`.
+struct CommitRevision {
+  Outcome outcome;
+  int64_t min_state_time_ns = 0;  // See PlannedOperation.
 };
 
 // A listing whose next page any node may request.
@@ -123,6 +131,7 @@ struct Context {
   bool is_history_checked = false;
 
   std::deque<PlannedOperation> operations;
+  std::vector<CommitRevision> commit_revisions;
   std::vector<Part> resolved_parts;
   std::vector<OpenListing> open_listings;
   std::vector<FeedSubscriber> subscribers;

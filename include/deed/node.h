@@ -33,6 +33,9 @@ struct PartRequest {
   std::chrono::milliseconds timeout = kDefaultTimeout;
   // The revision of a listing or a view: selects the version of that instant. Excludes `version`.
   std::string revision = {};
+  // An Outcome::revision, or any other revision of the namespace. The answer is then from that
+  // revision or a later one, need not be current, and usually takes no store request.
+  std::string min_revision = {};
 };
 
 struct OperationRequest {
@@ -145,7 +148,8 @@ class Node {
   virtual void AbortOperationAsync(OperationRequest request, Callback<Outcome> callback) = 0;
   Result<Outcome> AbortOperation(OperationRequest request);
 
-  // Linearizable. kNotFound is proven absence; kExpired is a version that is no longer retained.
+  // Linearizable unless it has a `min_revision`. kNotFound is proven absence; kExpired is a version
+  // that is no longer retained.
   virtual void ResolveAsync(PartRequest request, Callback<Part> callback) = 0;
   Result<Part> Resolve(PartRequest request);
 
@@ -154,7 +158,7 @@ class Node {
   virtual void ResolvePartsAsync(ResolveRequest request, Callback<ResolvedParts> callback) = 0;
   Result<ResolvedParts> ResolveParts(ResolveRequest request);
 
-  // Linearizable.
+  // Linearizable unless it has a `min_revision`.
   virtual void ListPartsAsync(std::string namespace_name, ListOptions options,
                               std::chrono::milliseconds timeout, Callback<PartPage> callback) = 0;
   Result<PartPage> ListParts(std::string namespace_name, ListOptions options = {},

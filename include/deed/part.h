@@ -80,6 +80,8 @@ struct ListOptions {
   std::string revision = {};
   // For parts only. Sets PartInfo::attributes. A page then also ends at kMaxPageAttributeBytes.
   bool include_attributes = false;
+  // For parts only. See PartRequest::min_revision. Excludes `revision` and `page_token`.
+  std::string min_revision = {};
 };
 
 // The names in one range at one instant, in byte order.

@@ -24,6 +24,7 @@ struct ResolveRequest {
   // The revision of a listing or a view: selects the versions of that instant. No selector may have
   // a version then.
   std::string revision = {};
+  std::string min_revision = {};  // See PartRequest::min_revision.
 };
 
 // One entry for each PartSelector. An unset one is proven absence.

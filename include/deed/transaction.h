@@ -186,6 +186,8 @@ struct [[nodiscard]] Outcome {
   uint64_t horizon_ms = 0;
   // For a refusal that one mutation caused: its index in the transaction.
   std::optional<size_t> mutation_index = {};
+  // For kCommitted. Opaque. A read of the home namespace with this `min_revision` sees the commit.
+  std::string revision = {};
 };
 
 }  // namespace deed

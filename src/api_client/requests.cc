@@ -33,6 +33,8 @@ HttpRequestHead CreateReadRequest(const PartRequest& part, const std::string& su
     AddParameter("version", *part.version, head);
   } else if (!part.revision.empty()) {  // A download continues with the version of its first reply.
     AddParameter("revision", part.revision, head);
+  } else if (!part.min_revision.empty()) {
+    AddParameter("min_revision", part.min_revision, head);
   }
   return head;
 }
@@ -50,6 +52,9 @@ HttpRequestHead CreateListRequest(const std::string& path, const ListOptions& op
   }
   if (!options.revision.empty()) {
     AddParameter("revision", options.revision, head);
+  }
+  if (!options.min_revision.empty()) {
+    AddParameter("min_revision", options.min_revision, head);
   }
   if (options.include_attributes) {
     AddParameter("include_attributes", "true", head);
@@ -130,6 +135,9 @@ HttpRequestHead CreateResolvePartsRequest(const ResolveRequest& request) {
   HttpRequestHead head{"POST", FormatPath(request.namespace_name, "resolves"), {}};
   if (!request.revision.empty()) {
     AddParameter("revision", request.revision, head);
+  }
+  if (!request.min_revision.empty()) {
+    AddParameter("min_revision", request.min_revision, head);
   }
   return head;
 }

@@ -10,6 +10,7 @@
 #include "catalog/listing.h"
 #include "catalog/lookup.h"
 #include "catalog/outcome_search.h"
+#include "catalog/shard_map.h"
 #include "catalog/version.h"
 #include "catalog/view_parts.h"
 #include "catalog/view_query.h"
@@ -102,6 +103,11 @@ pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
         state.change_index().AnswerHistory(request.history(), state.lineage(), state.last_index());
     reply.mutable_history()->set_part_count(state.part_table().GetUsage().bound_count);
     reply.mutable_history()->set_has_pending_move(HasPendingMove(state));
+    if (const PartPointer part = state.FindPart(kMapPartName)) {
+      pb::ShardMap map;
+      ParseControlPart(*part, map);
+      reply.mutable_history()->set_generation(GetCurrentGeneration(map));
+    }
     return reply;
   }
   if (request.has_find_live_parts()) {

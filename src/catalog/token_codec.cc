@@ -54,8 +54,37 @@ Result<pb::RevisionToken> TokenCodec::DecodeRevision(std::string_view option_nam
                                                      std::string_view text) const {
   pb::RevisionToken revision;
   DEED_RETURN_IF_ERROR(Decode(option_name, text, revision));
+  if (revision.is_lower_bound()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} is the revision of a commit, which serves only as min_revision",
+                     option_name);
+  }
   DEED_RETURN_IF_ERROR(ValidateRevision(revision));
   return revision;
+}
+
+std::string TokenCodec::EncodeCommitRevision(const pb::Receipt& receipt) const {
+  pb::RevisionToken revision;
+  revision.set_is_lower_bound(true);
+  if (receipt.last_index() > 0 && receipt.has_slot()) {
+    pb::RevisionToken::Shard& shard = *revision.add_shards();
+    shard.set_id(receipt.shard_number());
+    shard.mutable_position()->set_index(receipt.last_index());
+    shard.mutable_position()->set_log_id(receipt.slot().log_id());
+  }
+  return Encode(revision);
+}
+
+Result<MinPositions> TokenCodec::DecodeMinRevision(std::string_view text) const {
+  pb::RevisionToken revision;
+  DEED_RETURN_IF_ERROR(Decode("min_revision", text, revision));
+  MinPositions positions;
+  for (const pb::RevisionToken::Shard& shard : revision.shards()) {
+    if (revision.unresolved_try_ids().empty() && !shard.has_memory_resolution()) {
+      positions.emplace(shard.id(), shard.position());
+    }
+  }
+  return positions;
 }
 
 Result<pb::Request::List> TokenCodec::DecodeOptions(const ListOptions& options,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -9,6 +11,9 @@
 #include "format/token.pb.h"
 
 namespace deed {
+
+// By shard number: the position from which on the shard contains a `min_revision`.
+using MinPositions = std::map<uint32_t, pb::ShardPosition>;
 
 // Converts to and from the revisions and page tokens of one namespace of one pool. A
 // token ends with a checksum that covers the pool and the namespace. It is not a secret, and grants
@@ -23,6 +28,11 @@ class TokenCodec {
   // Fails with kInvalidArgument, naming the option, for a token that this codec did not encode.
   Result<pb::RevisionToken> DecodeRevision(std::string_view option_name,
                                            std::string_view text) const;
+  // Returns the Outcome::revision of a committed operation in this namespace (S147).
+  std::string EncodeCommitRevision(const pb::Receipt& receipt) const;
+  // Accepts the revision of a commit too. The result omits each shard whose position is unknown, or
+  // is in no log.
+  Result<MinPositions> DecodeMinRevision(std::string_view text) const;
   // `list` is the request for the page. It must start after a listed entry.
   std::string EncodePageToken(const pb::Request::List& list,
                               const pb::RevisionToken& revision) const;

@@ -40,6 +40,9 @@ CLI::App& AddReadCommand(Program& program, const std::string& name, const std::s
   AddTextOption(command, "--revision", arguments->part.revision, "REVISION",
                 "Read the version at the instant of a listing or a view")
       ->excludes(version);
+  AddTextOption(command, "--min-revision", arguments->part.min_revision, "REVISION",
+                "Accept any state from this revision on, which is faster")
+      ->excludes("--revision");
   return command;
 }
 
@@ -97,7 +100,8 @@ Status PrintParts(const CommonOptions& options, const ReadArguments& arguments) 
   ResolveRequest request{arguments.part.namespace_name,
                          {{arguments.part.name}},
                          options.timeout,
-                         arguments.part.revision};
+                         arguments.part.revision,
+                         arguments.part.min_revision};
   for (const std::string& name : arguments.further_names) {
     request.parts.push_back({name});
   }
@@ -161,6 +165,7 @@ Result<ExitCode> PrintListing(const CommonOptions& options, ListArguments argume
     }
     is_truncated = page["truncated"] == true;
     arguments.page.revision = GetString(page, "revision");
+    arguments.page.min_revision.clear();
     if (options.is_json && !is_truncated) {
       text += "],\"truncated\":false";
       text +=
@@ -182,6 +187,10 @@ void AddListCommand(Program& program) {
   AddTextOption(command, "--revision", arguments->page.revision, "REVISION",
                 "List the instant of an earlier listing")
       ->needs(namespace_option);
+  AddTextOption(command, "--min-revision", arguments->page.min_revision, "REVISION",
+                "Accept any state from this revision on, which is faster")
+      ->needs(namespace_option)
+      ->excludes("--revision");
   command
       .add_flag("--include-attributes", arguments->page.include_attributes,
                 "Also print the attributes of each part")

@@ -20,21 +20,49 @@ constexpr uint64_t kDecodedManifestBytesFactor = 8;
 }  // namespace
 
 Task<Result<PartPointer>> BatchResolver::Resolve(std::string namespace_name, PartSelector selector,
-                                                 TimePoint deadline) {
+                                                 MinPositions bounds, TimePoint deadline) {
   const ShardId shard = GetShard(namespace_name, selector.name);
-  if (followers_.Find(shard) != nullptr) {
-    co_return co_await ResolveInBatch(namespace_name, selector, deadline);
+  if (followers_.Find(shard) != nullptr || !bounds.empty()) {
+    co_return co_await ResolveInBatch(namespace_name, selector, bounds, deadline);
   }
   followers_.RecordRead(shard, 1);
   co_return co_await dependencies_.shards.Resolve(
       std::move(namespace_name), std::move(selector.name), std::move(selector.version), deadline);
 }
 
-Task<Result<ResolvedParts>> BatchResolver::ResolveParts(ResolveRequest request, TimePoint deadline,
+Task<Result<PartPointer>> BatchResolver::GuessPart(std::string namespace_name, std::string name,
+                                                   TimePoint deadline) {
+  const ShardId shard = GetShard(namespace_name, name);
+  const MinPositions first_position{{GetShardNumber(shard.namespace_name()), pb::ShardPosition()}};
+  DEED_CO_ASSIGN_OR_RETURN(const std::optional<PartPointer> part,
+                           co_await LookUpName(shard, name, first_position, deadline));
+  co_return part.value_or(nullptr);
+}
+
+Task<Result<std::optional<pb::ShardPosition>>> BatchResolver::FindPosition(
+    std::string namespace_name, MinPositions bounds, TimePoint deadline) {
+  const pb::ShardMap& map = dependencies_.maps.Get(namespace_name);
+  if (!bounds.contains(0) || GetShardNumbers(map, GetCurrentGeneration(map)).size() > 1) {
+    co_return std::optional<pb::ShardPosition>();
+  }
+  if (const FollowerReplica* replica = FindReplica(ShardId(namespace_name), bounds.at(0))) {
+    co_return std::optional(replica->position());
+  }
+  pb::Request request;
+  request.set_namespace_name(namespace_name);
+  *request.mutable_lookup()->mutable_min_position() = bounds.at(0);
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
+                           co_await dependencies_.reader.Query(std::move(request), deadline));
+  co_return reply.shard().has_position() ? std::optional(reply.shard().position()) : std::nullopt;
+}
+
+Task<Result<ResolvedParts>> BatchResolver::ResolveParts(ResolveRequest request, MinPositions bounds,
+                                                        TimePoint deadline,
                                                         MemoryReservation* memory) {
   while (true) {
     uint64_t needed_bytes = 0;
-    Result<ResolvedParts> parts = co_await TryResolveParts(request, deadline, memory, needed_bytes);
+    Result<ResolvedParts> parts =
+        co_await TryResolveParts(request, bounds, deadline, memory, needed_bytes);
     if (needed_bytes == 0) {
       co_return parts;
     }
@@ -45,6 +73,7 @@ Task<Result<ResolvedParts>> BatchResolver::ResolveParts(ResolveRequest request, 
 }
 
 Task<Result<ResolvedParts>> BatchResolver::TryResolveParts(const ResolveRequest& request,
+                                                           const MinPositions& bounds,
                                                            TimePoint deadline,
                                                            MemoryReservation* memory,
                                                            uint64_t& needed_bytes) {
@@ -54,7 +83,7 @@ Task<Result<ResolvedParts>> BatchResolver::TryResolveParts(const ResolveRequest&
   const auto resolve = [&](size_t index) -> Task<Status> {
     DEED_CO_ASSIGN_OR_RETURN(
         const PartPointer part,
-        co_await ResolveInBatch(request.namespace_name, request.parts[index], deadline));
+        co_await ResolveInBatch(request.namespace_name, request.parts[index], bounds, deadline));
     if (part == nullptr) {
       co_return Status();
     }
@@ -83,14 +112,15 @@ Task<Result<ResolvedParts>> BatchResolver::TryResolveParts(const ResolveRequest&
 
 Task<Result<PartPointer>> BatchResolver::ResolveInBatch(const std::string& namespace_name,
                                                         const PartSelector& selector,
+                                                        const MinPositions& bounds,
                                                         TimePoint deadline) {
   ShardId shard = GetShard(namespace_name, selector.name);
   followers_.RecordRead(shard, 1);
   DEED_CO_ASSIGN_OR_RETURN(std::optional<PartPointer> part,
-                           co_await LookUpName(shard, selector.name, deadline));
+                           co_await LookUpName(shard, selector.name, bounds, deadline));
   if (!part && shard != GetShard(namespace_name, selector.name)) {  // The reply had a newer map.
     shard = GetShard(namespace_name, selector.name);
-    DEED_CO_ASSIGN_OR_RETURN(part, co_await LookUpName(shard, selector.name, deadline));
+    DEED_CO_ASSIGN_OR_RETURN(part, co_await LookUpName(shard, selector.name, bounds, deadline));
   }
   if (!part || (selector.version &&
                 (*part == nullptr || FormatVersion((*part)->version()) != *selector.version))) {
@@ -106,11 +136,22 @@ Task<Result<PartPointer>> BatchResolver::ResolveInBatch(const std::string& names
 
 Task<Result<std::optional<PartPointer>>> BatchResolver::LookUpName(const ShardId& shard,
                                                                    const std::string& name,
+                                                                   const MinPositions& bounds,
                                                                    TimePoint deadline) {
-  std::shared_ptr<Batch>& unsent = unsent_batches_[shard];
+  BatchKey key(shard, std::nullopt, 0);
+  if (const auto bound = bounds.find(GetShardNumber(shard.namespace_name()));
+      bound != bounds.end()) {
+    FollowerReplica* const replica = FindReplica(shard, bound->second);
+    if (replica != nullptr && (!replica->IsBound(name) || replica->FindManifest(name) != nullptr)) {
+      runtime_.Count<"follower.local_resolves">();
+      co_return std::optional(replica->FindManifest(name));
+    }
+    key = {shard, bound->second.index(), bound->second.log_id()};
+  }
+  std::shared_ptr<Batch>& unsent = unsent_batches_[key];
   if (unsent == nullptr || unsent->request.lookup().entries_size() == kMaxLookupNameCount) {
     unsent = std::make_shared<Batch>();
-    tasks_.Spawn(SendBatch(shard, unsent));
+    tasks_.Spawn(SendBatch(key, unsent));
   }
   const std::shared_ptr<Batch> batch = unsent;
   batch->deadline = std::max(batch->deadline, deadline);
@@ -142,12 +183,18 @@ Task<Result<std::optional<PartPointer>>> BatchResolver::LookUpName(const ShardId
 }
 
 // It starts after the calls that are ready to run have added their names.
-Task<> BatchResolver::SendBatch(ShardId shard, std::shared_ptr<Batch> batch) {
-  if (const auto entry = unsent_batches_.find(shard);
+Task<> BatchResolver::SendBatch(BatchKey key, std::shared_ptr<Batch> batch) {
+  if (const auto entry = unsent_batches_.find(key);
       entry != unsent_batches_.end() && entry->second == batch) {
     unsent_batches_.erase(entry);
   }
   runtime_.Count<"follower.lookup_requests">();
+  const auto& [shard, min_index, log_id] = key;
+  if (min_index) {
+    pb::ShardPosition& position = *batch->request.mutable_lookup()->mutable_min_position();
+    position.set_index(*min_index);
+    position.set_log_id(log_id);
+  }
   batch->request.set_namespace_name(shard.namespace_name());
   batch->request.mutable_lookup()->set_max_part_bytes(dependencies_.tuning.max_small_part_bytes);
   Result<pb::Reply> reply =
@@ -156,6 +203,13 @@ Task<> BatchResolver::SendBatch(ShardId shard, std::shared_ptr<Batch> batch) {
     dependencies_.maps.Update(GetNamespaceOfShard(shard.namespace_name()), reply->shard().map());
   }
   batch->reply.Set(std::move(reply));
+}
+
+FollowerReplica* BatchResolver::FindReplica(const ShardId& shard,
+                                            const pb::ShardPosition& bound) const {
+  const pb::ShardMap& map =
+      dependencies_.maps.Get(std::string(GetNamespaceOfShard(shard.namespace_name())));
+  return followers_.FindReplica(shard, GetCurrentGeneration(map), bound);
 }
 
 ShardId BatchResolver::GetShard(const std::string& namespace_name, const std::string& name) const {

@@ -4,8 +4,10 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
+#include "catalog/token_codec.h"
 #include "deed/resolves.h"
 #include "feed/follower_table.h"
 #include "routing/part_decoder.h"
@@ -32,17 +34,28 @@ class BatchResolver {
   // See ShardedReader::Resolve. With a follower, the calls of one iteration of the event loop share
   // a request.
   Task<Result<PartPointer>> Resolve(std::string namespace_name, PartSelector selector,
-                                    TimePoint deadline);
+                                    MinPositions bounds, TimePoint deadline);
+
+  // Returns a committed version of the name that is probably current, or null. It needs no proof.
+  Task<Result<PartPointer>> GuessPart(std::string namespace_name, std::string name,
+                                      TimePoint deadline);
+
+  // Returns a position of the whole namespace that contains `bounds`, unless that needs a proof.
+  Task<Result<std::optional<pb::ShardPosition>>> FindPosition(std::string namespace_name,
+                                                              MinPositions bounds,
+                                                              TimePoint deadline);
 
   // See Node::ResolveParts. `memory`, unless it is null, grows to the size of the result. If that
   // needs a wait, the call frees its parts, and resolves them again afterwards.
-  Task<Result<ResolvedParts>> ResolveParts(ResolveRequest request, TimePoint deadline,
-                                           MemoryReservation* memory = nullptr);
+  Task<Result<ResolvedParts>> ResolveParts(ResolveRequest request, MinPositions bounds,
+                                           TimePoint deadline, MemoryReservation* memory = nullptr);
 
   // Cancels the requests. Requires that no call follows.
   void Stop() { tasks_.CancelAll(); }
 
  private:
+  // The shard, and the index and log id of the lookup's `min_position`.
+  using BatchKey = std::tuple<ShardId, std::optional<uint64_t>, uint64_t>;
   struct Batch {
     pb::Request request;
     TimePoint deadline = TimePoint::min();  // The latest of its callers'.
@@ -50,20 +63,24 @@ class BatchResolver {
   };
 
   // Fails with kOverloaded, and sets `needed_bytes`, if `memory` cannot grow at once.
-  Task<Result<ResolvedParts>> TryResolveParts(const ResolveRequest& request, TimePoint deadline,
+  Task<Result<ResolvedParts>> TryResolveParts(const ResolveRequest& request,
+                                              const MinPositions& bounds, TimePoint deadline,
                                               MemoryReservation* memory, uint64_t& needed_bytes);
   Task<Result<PartPointer>> ResolveInBatch(const std::string& namespace_name,
-                                           const PartSelector& selector, TimePoint deadline);
+                                           const PartSelector& selector, const MinPositions& bounds,
+                                           TimePoint deadline);
   // Returns nullopt if the shard leaves the name to another request.
   Task<Result<std::optional<PartPointer>>> LookUpName(const ShardId& shard, const std::string& name,
+                                                      const MinPositions& bounds,
                                                       TimePoint deadline);
-  Task<> SendBatch(ShardId shard, std::shared_ptr<Batch> batch);
+  Task<> SendBatch(BatchKey key, std::shared_ptr<Batch> batch);
+  FollowerReplica* FindReplica(const ShardId& shard, const pb::ShardPosition& bound) const;
   ShardId GetShard(const std::string& namespace_name, const std::string& name) const;
 
   const Dependencies dependencies_;
   Runtime& runtime_ = dependencies_.runtime;
   FollowerTable& followers_ = dependencies_.followers;
-  std::map<ShardId, std::shared_ptr<Batch>> unsent_batches_;
+  std::map<BatchKey, std::shared_ptr<Batch>> unsent_batches_;
   TaskScope tasks_{runtime_};
 };
 

@@ -17,6 +17,7 @@ namespace {
 
 // The allocation of a part, and its share of the map.
 constexpr size_t kEntryOverheadBytes = 96;
+constexpr size_t kMaxLogEndCount = 64;
 
 size_t GetPartBytes(const PartPointer& part) {
   return part == nullptr ? 0 : kEntryOverheadBytes + part->bytes().size();
@@ -78,6 +79,11 @@ Result<size_t> FollowerReplica::ApplyEvent(const pb::FeedEvent& event, TimePoint
   }
   steps_.push_back({event.position(), now, static_cast<size_t>(parts.removed_size())});
   size_bytes_ += sizeof(Step);
+  if (log_ends_.front().log_id() != event.position().log_id()) {
+    log_ends_.emplace_front();
+    log_ends_.resize(std::min(log_ends_.size(), kMaxLogEndCount));
+  }
+  log_ends_.front() = event.position();
   return static_cast<size_t>(parts.removed_size() + parts.added_size());
 }
 
@@ -104,6 +110,13 @@ bool FollowerReplica::HasPosition(const pb::ShardPosition& position) const {
       steps_, position.index(), {}, [](const Step& other) { return other.position.index(); });
   return step != steps_.end() && step->position.index() == position.index() &&
          step->position.log_id() == position.log_id();
+}
+
+// After a repair has discarded records, another log reaches their indexes with other changes.
+bool FollowerReplica::HasReached(const pb::ShardPosition& position) const {
+  return position.index() == 0 || std::ranges::any_of(log_ends_, [&](const pb::ShardPosition& end) {
+           return end.log_id() == position.log_id() && end.index() >= position.index();
+         });
 }
 
 PartPage FollowerReplica::ListPage(std::span<const Source> sources, const pb::Request::List& list) {

@@ -29,7 +29,7 @@ class FollowerReplica {
   // An estimate for a part with a short name.
   static constexpr size_t kTypicalPartBytes = 256;
 
-  explicit FollowerReplica(const pb::ShardPosition& start) : steps_{{start}} {}
+  explicit FollowerReplica(const pb::ShardPosition& start) : steps_{{start}}, log_ends_{start} {}
 
   // Adds a part of the first position. Requires that no event was applied.
   void AddInitialPart(const pb::Part& part) { AddPart(part, 0); }
@@ -42,10 +42,13 @@ class FollowerReplica {
   void Trim(TimePoint min_time);
 
   bool HasPosition(const pb::ShardPosition& position) const;
+  // Returns true if position() is known to be `position` or to follow it (S148).
+  bool HasReached(const pb::ShardPosition& position) const;
 
   // Returns the page of the union of `sources`, without its tokens.
   static PartPage ListPage(std::span<const Source> sources, const pb::Request::List& list);
 
+  bool IsBound(std::string_view name) { return FindBoundEntry(name) != entries_.end(); }
   // Returns the whole part that was last stored for the current version of `name`, or null.
   PartPointer FindManifest(std::string_view name);
   // Has no effect unless `part` is the current version of its name.
@@ -80,6 +83,8 @@ class FollowerReplica {
 
   EntryMap entries_;
   std::deque<Step> steps_;
+  std::deque<pb::ShardPosition>
+      log_ends_;                  // The last position of each recent leader, newest first.
   std::deque<Key> removed_keys_;  // In the order of their removal.
   size_t size_bytes_ = 0;
 };

@@ -43,6 +43,15 @@ FollowerPointer FollowerTable::Find(const ShardId& shard) const {
   return entry == followers_.end() ? nullptr : entry->second;
 }
 
+FollowerReplica* FollowerTable::FindReplica(const ShardId& shard, uint32_t generation,
+                                            const pb::ShardPosition& position) const {
+  const FollowerPointer follower = Find(shard);
+  const bool is_usable = follower != nullptr && follower->state == Follower::State::kFollowing &&
+                         follower->generation == generation &&
+                         follower->replica->HasReached(position);
+  return is_usable ? &*follower->replica : nullptr;
+}
+
 void FollowerTable::StoreManifest(const ShardId& shard, PartPointer part) {
   const FollowerPointer follower = Find(shard);
   if (follower != nullptr && follower->state == Follower::State::kFollowing &&
@@ -68,6 +77,7 @@ Task<> FollowerTable::RunFollower(ShardId shard, Demand& demand) {
   } else if (demand.read_count >= demand.min_read_count) {
     runtime_.Count<"follower.loads">();
     const FollowerPointer follower = followers_[shard] = std::make_shared<Follower>();
+    follower->generation = history->generation();
     const Status status = co_await LoadAndFollow(shard, demand, *follower, history->position());
     runtime_.Count<"follower.failures">(status.ok() ? 0 : 1);
     followers_.erase(shard);

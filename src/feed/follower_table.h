@@ -16,6 +16,7 @@ struct Follower {
 
   State state = State::kLoading;
   std::optional<FollowerReplica> replica;  // Is complete in kFollowing.
+  uint32_t generation = 0;                 // Of the shard map. A split or a join ends the follower.
   Condition changed;
   size_t counted_bytes = 0;  // Its share of the table's memory.
 };
@@ -41,6 +42,11 @@ class FollowerTable {
 
   // Returns null unless the shard's follower is loading or following.
   FollowerPointer Find(const ShardId& shard) const;
+
+  // Returns the shard's replica if it has reached `position`, and has the names that `generation`
+  // gives the shard (S148). Otherwise returns null. The result is valid until the next suspension.
+  FollowerReplica* FindReplica(const ShardId& shard, uint32_t generation,
+                               const pb::ShardPosition& position) const;
 
   // Keeps the manifest of `part` if the shard's follower has that version, and memory is free.
   void StoreManifest(const ShardId& shard, PartPointer part);

@@ -344,7 +344,12 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
     co_return reply;
   }
 
-  Status status = co_await head_.ProveOpen(deadline);
+  Status status;
+  if (shard->AcceptMinPosition(request, writer_.effective_position(), reply)) {
+    runtime_.Count<"node.reads_without_proof">();
+  } else {
+    status = co_await head_.ProveOpen(deadline);
+  }
   if (status.ok()) {
     status = co_await writer_.WaitUntilEffective(position, deadline);
   }

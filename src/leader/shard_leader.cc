@@ -28,7 +28,9 @@ Change ShardLeader::CreateChange() const {
 
 void ShardLeader::Apply(const Change& change, const pb::Slot& slot, uint64_t effective_position) {
   recent_removals_.Add(change, slot.sequence());
+  const uint64_t prior_index = state().last_index();
   replica_.ApplyAppended(change, slot);
+  unproven_edits_.AddPriorIndex(prior_index, appended_position(), effective_position);
   ++change_count_;
   unproven_edits_.Add(change, appended_position(), effective_position);
   if (control_.Apply(change)) {
@@ -106,6 +108,29 @@ pb::Reply ShardLeader::AnswerListing(const pb::Request::List& list, BlockSet& bl
 bool ShardLeader::IsProvenPage(const pb::Request& request, const pb::Reply& reply) const {
   return request.list().has_position() && request.list().position().index() <= proven_index_ &&
          reply.has_listing() && reply.listing().removal_segments().empty();
+}
+
+// The unproven records of a deposed or restored leader may have the indexes of other commits.
+bool ShardLeader::AcceptMinPosition(const pb::Request& request, uint64_t effective_position,
+                                    pb::Reply& reply) const {
+  if (!request.lookup().has_min_position()) {
+    return false;
+  }
+  const pb::ShardPosition& bound = request.lookup().min_position();
+  const Lineage& lineage = state().lineage();
+  const uint64_t effective_index =
+      unproven_edits_.FindProvenIndex(effective_position).value_or(state().last_index());
+  // A history with a later position of the same log contains the earlier ones too.
+  const uint64_t known_index = std::max(bound.index(), lineage.min_index());
+  if (bound.index() > 0 && (known_index > effective_index ||
+                            lineage.GetPosition(known_index).log_id() != bound.log_id())) {
+    return false;
+  }
+  if (control_.IsSoleShard() &&
+      effective_index >= std::max(lineage.min_index(), state().timeline().message().move_index())) {
+    *reply.mutable_shard()->mutable_position() = lineage.GetPosition(effective_index);
+  }
+  return true;
 }
 
 void ShardLeader::RecordProof(const pb::Reply& reply) {

@@ -56,6 +56,10 @@ class ShardLeader {
   Answer AnswerUnproven(const pb::Request& request, BlockSet& blocks) const;
   // Returns true if `reply` is a page that holds without a proof (S15).
   bool IsProvenPage(const pb::Request& request, const pb::Reply& reply) const;
+  // Returns true if `request` is a lookup whose `min_position` is in effect here, so that `reply`
+  // needs no read proof (S148). A sole shard then adds its latest position in effect to `reply`.
+  bool AcceptMinPosition(const pb::Request& request, uint64_t effective_position,
+                         pb::Reply& reply) const;
   // Records that the proof of `reply` has succeeded.
   void RecordProof(const pb::Reply& reply);
   // See ShardReplica.

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
+#include <optional>
 #include <string_view>
 
 #include "format/change.h"
@@ -37,6 +39,18 @@ class UnprovenEdits {
     }
   }
 
+  // Records that the version index was `prior_index` before a change at `position`.
+  void AddPriorIndex(uint64_t prior_index, uint64_t position, uint64_t proven_position) {
+    prior_indexes_.erase(prior_indexes_.begin(), prior_indexes_.upper_bound(proven_position));
+    prior_indexes_.try_emplace(position, prior_index);
+  }
+
+  // Returns the version index before the first unproven change, if there is one.
+  std::optional<uint64_t> FindProvenIndex(uint64_t proven_position) const {
+    const auto entry = prior_indexes_.upper_bound(proven_position);
+    return entry == prior_indexes_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
   // Returns a position that covers the unproven edits of `name`.
   uint64_t GetLastPosition(std::string_view name) const {
     const auto entry = last_positions_.find(HashName(name));
@@ -53,6 +67,7 @@ class UnprovenEdits {
 
   uint64_t drop_position_ = 0;  // Of the last drop that lists no names.
   std::deque<Edit> edits_;
+  std::map<uint64_t, uint64_t> prior_indexes_;            // By position.
   absl::flat_hash_map<size_t, uint64_t> last_positions_;  // By name hash.
 };
 

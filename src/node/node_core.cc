@@ -41,6 +41,43 @@ Task<Result<size_t>> WakeRetainingShards(NodeComponents& node, TimePoint deadlin
   co_return shards.size();
 }
 
+// `has_instant` is set if another option of the call selects a revision.
+Result<MinPositions> DecodeMinRevision(const NodeComponents& node,
+                                       const std::string& namespace_name,
+                                       const std::string& min_revision, bool has_instant) {
+  if (min_revision.empty()) {
+    return MinPositions();
+  }
+  if (has_instant) {
+    return MakeError(StatusCode::kInvalidArgument, "min_revision excludes revision and page_token");
+  }
+  return TokenCodec(node.settings.pool_id(), namespace_name).DecodeMinRevision(min_revision);
+}
+
+Task<Result<PartPage>> ListAtMinRevision(NodeComponents& node, std::string namespace_name,
+                                         ListOptions options, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      MinPositions bounds,
+      DecodeMinRevision(node, namespace_name, options.min_revision,
+                        !options.revision.empty() || !options.page_token.empty()));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const std::optional<pb::ShardPosition> position,
+      co_await node.resolver.FindPosition(namespace_name, std::move(bounds), deadline));
+  if (position) {
+    pb::RevisionToken revision;
+    *revision.add_shards()->mutable_position() = *position;
+    ListOptions at_position = options;
+    at_position.revision =
+        TokenCodec(node.settings.pool_id(), namespace_name).EncodeRevision(revision);
+    Result<PartPage> page =
+        co_await node.follower_lister.ListPage(namespace_name, std::move(at_position), deadline);
+    if (page.code() != StatusCode::kExpired) {  // A deposed leader may have stated an old position.
+      co_return page;
+    }
+  }
+  co_return co_await node.follower_lister.ListPage(namespace_name, std::move(options), deadline);
+}
+
 Task<Result<ResolvedParts>> ResolveAtRevision(NodeComponents& node, ResolveRequest request,
                                               TimePoint deadline, MemoryReservation* memory) {
   DEED_CO_ASSIGN_OR_RETURN(
@@ -54,8 +91,9 @@ Task<Result<ResolvedParts>> ResolveAtRevision(NodeComponents& node, ResolveReque
       indexes.push_back(index);
     }
   }
-  DEED_CO_ASSIGN_OR_RETURN(ResolvedParts found, co_await node.resolver.ResolveParts(
-                                                    std::move(present), deadline, memory));
+  DEED_CO_ASSIGN_OR_RETURN(
+      ResolvedParts found,
+      co_await node.resolver.ResolveParts(std::move(present), /*bounds=*/{}, deadline, memory));
   ResolvedParts parts(versions.size());
   for (size_t index = 0; index < found.size(); ++index) {
     parts[indexes[index]] = std::move(found[index]);
@@ -294,6 +332,9 @@ Task<Result<Part>> NodeCore::Resolve(PartRequest request, bool needs_reference) 
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
   PartSelector selector{request.name, request.version};
   DEED_CO_RETURN_IF_ERROR(ValidateSelector(selector));
+  DEED_CO_ASSIGN_OR_RETURN(MinPositions bounds,
+                           DecodeMinRevision(*components_, request.namespace_name,
+                                             request.min_revision, !request.revision.empty()));
   const TimePoint deadline = GetDeadline(request.timeout);
   if (!request.revision.empty()) {
     const ResolveRequest query{
@@ -310,16 +351,30 @@ Task<Result<Part>> NodeCore::Resolve(PartRequest request, bool needs_reference) 
     selector.version = request.version = versions.front();
   }
   Task<Result<PartPointer>> resolve =
-      needs_reference
-          ? components_->sharded_reader.ResolveReferenced(request.namespace_name, request.name,
-                                                          request.version, deadline)
-          : components_->resolver.Resolve(request.namespace_name, std::move(selector), deadline);
+      needs_reference ? components_->sharded_reader.ResolveReferenced(
+                            request.namespace_name, request.name, request.version, deadline)
+                      : components_->resolver.Resolve(request.namespace_name, std::move(selector),
+                                                      std::move(bounds), deadline);
   DEED_CO_ASSIGN_OR_RETURN(const PartPointer part, co_await RunUntilClosed(std::move(resolve)));
   if (part == nullptr) {
     co_return MakeError(StatusCode::kNotFound, "part {}{} does not exist in namespace {}",
                         QuoteText(request.name),
                         request.version ? " with version " + QuoteText(*request.version) : "",
                         QuoteText(request.namespace_name));
+  }
+  co_return components_->part_decoder.Decode(request.namespace_name, *part);
+}
+
+Task<Result<Part>> NodeCore::GuessPart(PartRequest request) {
+  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
+  DEED_CO_RETURN_IF_ERROR(ValidateSelector({request.name}));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const PartPointer part,
+      co_await RunUntilClosed(components_->resolver.GuessPart(request.namespace_name, request.name,
+                                                              GetDeadline(request.timeout))));
+  if (part == nullptr) {
+    co_return MakeError(StatusCode::kNotFound, "part {} has no probable version",
+                        QuoteText(request.name));
   }
   co_return components_->part_decoder.Decode(request.namespace_name, *part);
 }
@@ -337,9 +392,13 @@ Task<Result<ResolvedParts>> NodeCore::ResolveParts(ResolveRequest request,
     }
   }
   const TimePoint deadline = GetDeadline(request.timeout);
+  DEED_CO_ASSIGN_OR_RETURN(MinPositions bounds,
+                           DecodeMinRevision(*components_, request.namespace_name,
+                                             request.min_revision, !request.revision.empty()));
   co_return co_await RunUntilClosed(
       request.revision.empty()
-          ? components_->resolver.ResolveParts(std::move(request), deadline, memory)
+          ? components_->resolver.ResolveParts(std::move(request), std::move(bounds), deadline,
+                                               memory)
           : ResolveAtRevision(*components_, std::move(request), deadline, memory));
 }
 
@@ -347,6 +406,10 @@ Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptio
                                            TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(namespace_name));
   DEED_CO_RETURN_IF_ERROR(ValidateListOptions(options));
+  if (!options.min_revision.empty()) {
+    co_return co_await RunUntilClosed(
+        ListAtMinRevision(*components_, std::move(namespace_name), std::move(options), deadline));
+  }
   co_return co_await RunUntilClosed(components_->follower_lister.ListPage(
       std::move(namespace_name), std::move(options), deadline));
 }
@@ -359,7 +422,8 @@ Task<Result<ChangePage>> NodeCore::ReadChanges(ChangeRequest request, MemoryRese
 
 Task<Result<NamespacePage>> NodeCore::ListNamespaces(ListOptions options, TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(ValidateListOptions(options));
-  if (!options.delimiter.empty() || !options.page_token.empty() || !options.revision.empty()) {
+  if (!options.delimiter.empty() || !options.page_token.empty() || !options.revision.empty() ||
+      !options.min_revision.empty()) {
     co_return MakeError(StatusCode::kInvalidArgument,
                         "a listing of namespaces takes no delimiter, page_token or revision");
   }

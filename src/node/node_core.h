@@ -65,6 +65,8 @@ class NodeCore {
   Task<Status> ClaimRestoreKey(OperationRequest request);
   // With `needs_reference`, a version is not found unless it is current, dropped or retained.
   Task<Result<Part>> Resolve(PartRequest request, bool needs_reference = false);
+  // See BatchResolver::GuessPart. Fails with kNotFound if it has no guess.
+  Task<Result<Part>> GuessPart(PartRequest request);
   // For `memory`, see BatchResolver::ResolveParts.
   Task<Result<ResolvedParts>> ResolveParts(ResolveRequest request,
                                            MemoryReservation* memory = nullptr);

@@ -82,7 +82,7 @@ Task<Result<Outcome>> OutcomeClient::FollowClaims(OperationRequest request, bool
     if (reply.code() == pb::Reply::NO_RECEIPT && !id.PermitsHome(name)) {
       co_return MakeOtherHomeError(id, request.home_namespace);
     }
-    Outcome outcome = DecodeOutcome(id, name, reply);
+    Outcome outcome = DecodeOutcome(pool_.guard->pool_id(), id, name, reply);
     is_home = is_home || (id.IsAligned() && id.PermitsHome(name));
     // Each namespace that the operation has mutated may have live parts with its id.
     if (outcome.kind == OutcomeKind::kCommitted && !outcome.evidence && !is_home) {

@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/token_codec.h"
 #include "catalog/version.h"
 #include "log/segment.h"
 
@@ -36,7 +37,8 @@ bool MatchesDigests(const pb::Receipt& receipt, uint64_t mutation_digest, uint64
          AreDigestsCompatible(receipt.content_digest(), content_digest);
 }
 
-Outcome DecodeOutcome(const OperationId& id, const std::string& home, const pb::Reply& reply) {
+Outcome DecodeOutcome(const std::string& pool_id, const OperationId& id, const std::string& home,
+                      const pb::Reply& reply) {
   Outcome outcome{.operation_id = id, .home_namespace = home};
   if (reply.code() == pb::Reply::BELOW_HORIZON) {
     outcome.reason = Reason::kBelowHorizon;
@@ -71,6 +73,9 @@ Outcome DecodeOutcome(const OperationId& id, const std::string& home, const pb::
   for (const pb::Receipt::BoundName& bound : receipt.bound_names()) {
     outcome.parts.push_back({bound.namespace_name().empty() ? home : bound.namespace_name(),
                              bound.name(), FormatVersion(bound.version())});
+  }
+  if (outcome.kind == OutcomeKind::kCommitted) {
+    outcome.revision = TokenCodec(pool_id, home).EncodeCommitRevision(receipt);
   }
   if (receipt.has_slot()) {
     outcome.evidence = {GetSegmentId(receipt.slot()).ToKey(),

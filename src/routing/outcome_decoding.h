@@ -13,7 +13,8 @@ namespace deed {
 bool MatchesDigests(const pb::Receipt& receipt, uint64_t mutation_digest, uint64_t content_digest);
 
 // Returns the outcome that an OK, BELOW_HORIZON or NO_RECEIPT reply states.
-Outcome DecodeOutcome(const OperationId& id, const std::string& home, const pb::Reply& reply);
+Outcome DecodeOutcome(const std::string& pool_id, const OperationId& id, const std::string& home,
+                      const pb::Reply& reply);
 
 // Returns the outcome of an operation about which `cause` prevented any proof.
 Outcome MakeUnresolvedOutcome(const OperationId& id, const std::string& home, const Status& cause);

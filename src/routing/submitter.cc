@@ -207,7 +207,7 @@ Result<Outcome> Submitter::ConvertReply(const Call& call, const pb::Reply& reply
                      "operation id {} was already used with other mutations or content",
                      call.id.ToString());
   }
-  Outcome outcome = DecodeOutcome(call.id, call.home, reply);
+  Outcome outcome = DecodeOutcome(pool_.guard->pool_id(), call.id, call.home, reply);
   if (call.has_blobs && outcome.kind != OutcomeKind::kUnresolved) {
     submitted_uploads_.RecordFinalOutcome(call.uploads,
                                           CreateOperationKey(call.home, call.operation()),

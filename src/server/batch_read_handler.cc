@@ -78,11 +78,14 @@ Task<Result<std::vector<VersionRanges>>> ResolveParts(ApiRequest& request, Batch
   std::vector<VersionRanges> parts(read.parts.size());
   uint64_t metadata_bytes = 0;
   DEED_CO_ASSIGN_OR_RETURN(const std::string revision, request.GetTokenParameter("revision"));
+  DEED_CO_ASSIGN_OR_RETURN(const std::string min_revision,
+                           request.GetTokenParameter("min_revision"));
   const auto resolve_part = [&](size_t index) -> Task<Status> {
     BatchRead::Entry& entry = read.parts[index];
-    DEED_CO_ASSIGN_OR_RETURN(const Part part, co_await request.context.service.Resolve(
-                                                  {request.namespace_name, entry.name,
-                                                   entry.version, request.timeout, revision}));
+    DEED_CO_ASSIGN_OR_RETURN(
+        const Part part,
+        co_await request.context.service.Resolve({request.namespace_name, entry.name, entry.version,
+                                                  request.timeout, revision, min_revision}));
     entry.version = part.info.version;
     parts[index] = {PartVersion::Of(part), read.GetRanges(index)};
     parts[index].part.locations = SelectFiles(*part.locations, parts[index].ranges);

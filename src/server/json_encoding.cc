@@ -91,6 +91,7 @@ Json EncodeResult(const Outcome& outcome) {
       part["name"] = bound.name;
       part["version"] = bound.version;
     }
+    json["revision"] = outcome.revision;
   } else {
     json["reason"] = GetReasonName(outcome.reason);
     json["message"] = outcome.message;

@@ -18,6 +18,7 @@ Result<ListOptions> ParseListOptions(const ApiRequest& request) {
                       .delimiter = request.FindParameter("delimiter").value_or("")};
   DEED_ASSIGN_OR_RETURN(options.page_token, request.GetTokenParameter("page_token"));
   DEED_ASSIGN_OR_RETURN(options.revision, request.GetTokenParameter("revision"));
+  DEED_ASSIGN_OR_RETURN(options.min_revision, request.GetTokenParameter("min_revision"));
   DEED_ASSIGN_OR_RETURN(options.include_attributes,
                         request.GetBooleanParameter("include_attributes"));
   DEED_ASSIGN_OR_RETURN(options.limit,

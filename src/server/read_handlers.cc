@@ -10,6 +10,7 @@
 #include "server/batch_forwarding.h"
 #include "server/handlers.h"
 #include "server/tar/tar_writer.h"
+#include "service/speculative_read.h"
 
 namespace deed {
 namespace {
@@ -43,11 +44,9 @@ Task<Status> WriteBatch(ApiRequest& request, ReadStream& stream, const BatchEnco
 }
 
 // Sends the head only after the first batch is verified, so that most errors get a status code.
-Task<Status> StreamResponse(ApiRequest& request, const Part& part, ReadPlan plan,
+Task<Status> StreamResponse(ApiRequest& request, std::unique_ptr<ReadStream> stream,
                             HttpResponse response, uint64_t content_length, BatchEncoder encode) {
   const bool has_body = request.exchange.GetRequest().method != "HEAD";
-  const std::unique_ptr<ReadStream> stream = request.context.service.OpenReadStream(
-      PartVersion::Of(part), plan, request.memory.account(), request.timeout);
   if (has_body) {
     DEED_CO_ASSIGN_OR_RETURN(response.body,
                              co_await ReadEncodedBatch(*stream, encode, request.memory));
@@ -63,7 +62,7 @@ Task<Status> StreamResponse(ApiRequest& request, const Part& part, ReadPlan plan
   while (has_body && !stream->IsDone()) {
     Result<Cord> bytes = co_await ReadEncodedBatch(*stream, encode, request.memory);
     if (!bytes.ok()) {
-      GetLogger().warn("resetting a response for part {}: {}", QuoteText(part.info.name),
+      GetLogger().warn("resetting a response for part {}: {}", QuoteText(request.name),
                        bytes.status().message());
       co_return bytes.status();
     }
@@ -77,6 +76,8 @@ Task<Result<SharedPart>> ResolvePart(ApiRequest& request, bool may_use_cache = t
   NodeService& service = request.context.service;
   const std::optional<std::string> version = request.FindParameter("version");
   DEED_CO_ASSIGN_OR_RETURN(const std::string revision, request.GetTokenParameter("revision"));
+  DEED_CO_ASSIGN_OR_RETURN(const std::string min_revision,
+                           request.GetTokenParameter("min_revision"));
   SharedPart part;
   if (version && revision.empty() && may_use_cache) {
     part = service.FindCachedPart({request.namespace_name, request.name, *version},
@@ -84,7 +85,7 @@ Task<Result<SharedPart>> ResolvePart(ApiRequest& request, bool may_use_cache = t
   }
   if (part == nullptr) {
     Result<SharedPart> resolved = co_await service.ResolveShared(
-        {request.namespace_name, request.name, version, request.timeout, revision},
+        {request.namespace_name, request.name, version, request.timeout, revision, min_revision},
         request.memory.account());
     request.RecordResolveLatency();
     DEED_CO_ASSIGN_OR_RETURN(part, std::move(resolved));
@@ -106,6 +107,40 @@ Result<ByteInterval> ApplyRangeHeader(std::string_view header, uint64_t file_siz
                      QuoteText(header));
   }
   return ClampByteRange(*range, file_size);
+}
+
+struct FileSelection {
+  ReadPlan CreatePlan() const { return {*file, interval.begin, interval.end}; }
+
+  const FileInfo* file = nullptr;
+  ByteInterval interval;
+  std::optional<std::string_view> range_header = {};  // Set if it has selected `interval`.
+};
+
+Result<FileSelection> SelectFileBytes(const ApiRequest& request, const Part& part) {
+  const auto file = std::ranges::lower_bound(part.files, request.file_path, {}, &FileInfo::path);
+  if (file == part.files.end() || file->path != request.file_path) {
+    return MakeError(StatusCode::kNotFound, "part {} has no file {}", QuoteText(request.name),
+                     QuoteText(request.file_path));
+  }
+  const std::string entity_tag = QuoteEtag(part.info.version);
+  const std::optional<std::string_view> range_header = request.FindHeader("Range");
+  if (!range_header || request.FindHeader("If-Range").value_or(entity_tag) != entity_tag) {
+    return FileSelection{&*file, {0, file->size}};
+  }
+  DEED_ASSIGN_OR_RETURN(const ByteInterval interval, ApplyRangeHeader(*range_header, file->size));
+  return FileSelection{&*file, interval, range_header};
+}
+
+std::span<const FileInfo> SelectArchiveFiles(const ApiRequest& request, const Part& part) {
+  const std::string start_after = request.FindParameter("start_after").value_or("");
+  return {std::ranges::upper_bound(part.files, start_after, {}, &FileInfo::path), part.files.end()};
+}
+
+// Returns true if the request reads bytes of the current version, whose resolve needs a proof.
+bool ReadsCurrentVersion(const ApiRequest& request) {
+  return request.exchange.GetRequest().method != "HEAD" && !request.FindParameter("version") &&
+         !request.FindParameter("revision") && !request.FindParameter("min_revision");
 }
 
 uint64_t EstimateFileListBytes(const Part& part) {
@@ -131,21 +166,22 @@ Task<Status> HandleResolve(ApiRequest& request) {
 
 Task<Status> HandleReadFile(ApiRequest& request) {
   DEED_CO_RETURN_IF_ERROR(ValidateFilePath(request.file_path));
-  DEED_CO_ASSIGN_OR_RETURN(const SharedPart part, co_await ResolvePart(request));
-  const auto file = std::ranges::lower_bound(part->files, request.file_path, {}, &FileInfo::path);
-  if (file == part->files.end() || file->path != request.file_path) {
-    co_return MakeError(StatusCode::kNotFound, "part {} has no file {}", QuoteText(request.name),
-                        QuoteText(request.file_path));
+  SpeculativeRead read(request.context.service, request.memory.account(), request.timeout);
+  if (ReadsCurrentVersion(request)) {
+    read.Start(request.namespace_name, request.name, [&](const Part& guess) {
+      const Result<FileSelection> guessed_selection = SelectFileBytes(request, guess);
+      return guessed_selection.ok() ? guessed_selection->CreatePlan()
+                                    : ReadPlan(std::span<const FileInfo>());
+    });
   }
-  const std::string entity_tag = QuoteEtag(part->info.version);
-  HttpResponse response{.headers = {{"ETag", entity_tag},
+  DEED_CO_ASSIGN_OR_RETURN(const SharedPart part, co_await ResolvePart(request));
+  DEED_CO_ASSIGN_OR_RETURN(const FileSelection selection, SelectFileBytes(request, *part));
+  const auto& [file, interval, range_header] = selection;
+  HttpResponse response{.headers = {{"ETag", QuoteEtag(part->info.version)},
                                     {"Accept-Ranges", "bytes"},
                                     {"Content-Type", "application/octet-stream"},
                                     {"X-Content-Type-Options", "nosniff"}}};
-  ByteInterval interval{0, file->size};
-  const std::optional<std::string_view> range_header = request.FindHeader("Range");
-  if (range_header && request.FindHeader("If-Range").value_or(entity_tag) == entity_tag) {
-    DEED_CO_ASSIGN_OR_RETURN(interval, ApplyRangeHeader(*range_header, file->size));
+  if (range_header) {
     if (interval.begin == interval.end) {
       co_return co_await request.RespondWithError(
           MakeError(StatusCode::kInvalidArgument, "Range {} selects none of the file's {} bytes",
@@ -155,16 +191,19 @@ Task<Status> HandleReadFile(ApiRequest& request) {
     response.status = 206;
     response.headers.emplace_back("Content-Range", FormatContentRange(interval, file->size));
   }
-  co_return co_await StreamResponse(request, *part, ReadPlan(*file, interval.begin, interval.end),
+  co_return co_await StreamResponse(request, read.OpenStream(*part, selection.CreatePlan()),
                                     std::move(response), interval.end - interval.begin,
                                     /*encode=*/nullptr);
 }
 
 Task<Status> HandleReadArchive(ApiRequest& request) {
+  SpeculativeRead read(request.context.service, request.memory.account(), request.timeout);
+  if (ReadsCurrentVersion(request)) {
+    read.Start(request.namespace_name, request.name,
+               [&](const Part& guess) { return ReadPlan(SelectArchiveFiles(request, guess)); });
+  }
   DEED_CO_ASSIGN_OR_RETURN(const SharedPart part, co_await ResolvePart(request));
-  const std::string start_after = request.FindParameter("start_after").value_or("");
-  const std::span files(std::ranges::upper_bound(part->files, start_after, {}, &FileInfo::path),
-                        part->files.end());
+  const std::span files = SelectArchiveFiles(request, *part);
   const auto writer = std::make_shared<TarWriter>();
   const auto encode = [&](ReadResult& result, bool is_last) {
     const bool is_large = result.batch.size > kMaxSmallReservationBytes;
@@ -178,8 +217,8 @@ Task<Status> HandleReadArchive(ApiRequest& request) {
   };
   HttpResponse response{
       .headers = {{"ETag", QuoteEtag(part->info.version)}, {"Content-Type", "application/x-tar"}}};
-  co_return co_await StreamResponse(request, *part, ReadPlan(files), std::move(response),
-                                    GetTarSize(files), encode);
+  co_return co_await StreamResponse(request, read.OpenStream(*part, ReadPlan(files)),
+                                    std::move(response), GetTarSize(files), encode);
 }
 
 }  // namespace deed

@@ -42,6 +42,7 @@ Task<Status> HandleResolveParts(ApiRequest& request) {
   ResolveRequest query{.namespace_name = request.namespace_name, .timeout = request.timeout};
   DEED_CO_ASSIGN_OR_RETURN(query.parts, DecodeSelectors(std::exchange(body, {})));
   DEED_CO_ASSIGN_OR_RETURN(query.revision, request.GetTokenParameter("revision"));
+  DEED_CO_ASSIGN_OR_RETURN(query.min_revision, request.GetTokenParameter("min_revision"));
   request.memory.SetSize(0);  // A request must not wait in a class in which it has a reservation.
   Result<ResolvedParts> resolved =
       co_await request.context.service.ResolveParts(std::move(query), request.memory);

@@ -189,6 +189,15 @@ Task<Result<ChangePage>> NodeService::ReadChanges(ChangeRequest request,
   return core_.ReadChanges(std::move(request), &memory);
 }
 
+Task<Result<Part>> NodeService::GuessPart(PartRequest request) {
+  // A read-only node reads the store for a guess too.
+  if (mode_ == NodeMode::kReadOnly || pool_.controller->reads().IsLimited() ||
+      pool_.cpu_load->IsScarce(runtime().GetTime())) {
+    co_return Status(StatusCode::kOverloaded, "the node starts no speculative read");
+  }
+  co_return co_await core_.GuessPart(std::move(request));
+}
+
 SharedPart NodeService::GuessCurrentPart(const std::string& namespace_name,
                                          const std::string& name) {
   return parts_.FindOnlyVersion(namespace_name, name, runtime().GetTime());

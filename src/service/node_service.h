@@ -90,6 +90,10 @@ class NodeService {
   // The same for the version that a name probably has; see PartCache::FindOnlyVersion.
   SharedPart GuessCurrentPart(const std::string& namespace_name, const std::string& name);
 
+  // Asks for the version that a name probably has, and waits for no proof. Fails if there is no
+  // guess, or if the node has no capacity for a read that may be useless.
+  Task<Result<Part>> GuessPart(PartRequest request);
+
   // These resize `memory` to the result's size before they decode it.
   Task<Result<ResolvedParts>> ResolveParts(ResolveRequest request, MemoryReservation& memory);
   Task<Result<ChangePage>> ReadChanges(ChangeRequest request, MemoryReservation& memory);

@@ -76,3 +76,31 @@ def test_commands_print_attributes(cluster, namespace, revision, is_embedded):
     for command in (("ls", namespace), ("watch", namespace, "--once", "--after", revision)):
         line = cluster.run_deed(*command, *options).stdout.splitlines()[1]
         assert json.loads(line.split(b"\t")[4]) == ATTRIBUTES_JSON
+
+
+def test_reads_with_min_revision_see_that_commit(cluster, namespace):
+    writer, reader = (create_client(node.url) for node in cluster.nodes[:2])
+    expect_committed(writer.publish(namespace, "first", {"f": b"1"}))
+    options = {"min_revision": writer.publish(namespace, "part", {"f": b"new"}).revision}
+    part = reader.resolve(namespace, "part", **options)
+    assert reader.resolve_parts(namespace, ["absent", "part"], **options) == [None, part]
+    listed_parts = reader.list_parts(namespace, page_size=1, **options)
+    assert [listed.name for listed in listed_parts] == ["first", "part"]
+    path = format_path(namespace, "parts", "part", "files", "f")
+    assert cluster.nodes[1].request("GET", path, **options).expect(200).body == b"new"
+    cluster.nodes[1].request("GET", path, min_revision="invalid").expect(400)
+    for node_flags in ((), ("--node", cluster.nodes[2].url)):
+        flags = ("--min-revision", options["min_revision"], *node_flags)
+        assert cluster.run_deed("cat", namespace, "part", "f", *flags).stdout == b"new"
+        assert b"part" in cluster.run_deed("ls", namespace, *flags).stdout
+        cluster.run_deed("ls", namespace, "--min-revision", "invalid", *node_flags, exit_code=2)
+
+
+def test_read_by_name_starts_beside_its_proof(start_cluster):
+    writer, reader = start_cluster(2, "--in-memory", "--latency", "s3").nodes
+    path = format_path("table", "parts", "part", "files", "f")
+    for index in range(10):
+        content = b"%d" % index
+        create_client(writer.url).publish("table", "part", {"f": content}, overwrite=True)
+        assert reader.request("GET", path).expect(200).body == content
+    assert reader.get_status()["counters"]["service.speculative_reads"] > 0

@@ -11,7 +11,12 @@ from .parts import CommonPrefix, Part, PartInfo, decode_part, decode_part_info
 
 
 def resolve_part(
-    current: Try, namespace: str, name: str, version: str | None, revision: str | None = None
+    current: Try,
+    namespace: str,
+    name: str,
+    version: str | None,
+    revision: str | None = None,
+    min_revision: str | None = None,
 ) -> Part:
     def decode_reply(body: Any) -> Part | None:
         is_same_name = (body["namespace"], body["name"]) == (namespace, name)
@@ -19,13 +24,19 @@ def resolve_part(
         return decode_part(namespace, body) if is_answer else None
 
     request = Request(
-        "GET", format_path(namespace, "parts", name), {"version": version, "revision": revision}
+        "GET",
+        format_path(namespace, "parts", name),
+        {"version": version, "revision": revision, "min_revision": min_revision},
     )
     return current.request_result(request, decode_reply)
 
 
 def resolve_parts(
-    current: Try, namespace: str, selectors: list[tuple[str, str | None]], revision: str | None
+    current: Try,
+    namespace: str,
+    selectors: list[tuple[str, str | None]],
+    revision: str | None,
+    min_revision: str | None,
 ) -> list[Part | None]:
     def is_answer(selector: tuple[str, str | None], body: Any) -> bool:
         name, version = selector
@@ -42,7 +53,12 @@ def resolve_parts(
 
     entries = [{"name": name, "version": version} for name, version in selectors]
     body = json.dumps({"parts": entries}).encode()
-    request = Request("POST", format_path(namespace, "resolves"), {"revision": revision}, body=body)
+    request = Request(
+        "POST",
+        format_path(namespace, "resolves"),
+        {"revision": revision, "min_revision": min_revision},
+        body=body,
+    )
     return current.request_result(request, decode_reply)
 
 
@@ -59,6 +75,7 @@ class ListQuery:
     delimiter: str | None = None
     revision: str | None = None
     include_attributes: Literal["true"] | None = None
+    min_revision: str | None = None
 
     def decode_namespaces(self, page: Any) -> tuple[list[str], bool] | None:
         names = page["namespaces"]
@@ -80,7 +97,7 @@ class ListQuery:
         names = [entry.name for entry in entries]
         if self.revision not in (None, page["revision"]) or not self._matches_page(names, page):
             return None
-        self.revision = page["revision"]
+        self.revision, self.min_revision = page["revision"], None
         return entries, page["truncated"]
 
     def _matches_page(self, names: list[str], page: Any) -> bool:

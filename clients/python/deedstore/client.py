@@ -148,11 +148,20 @@ class Client(ViewCalls):
         return self._request_outcome(request, home_namespace, operation_id)
 
     def resolve(
-        self, namespace: str, name: str, *, version: str | None = None, revision: str | None = None
+        self,
+        namespace: str,
+        name: str,
+        *,
+        version: str | None = None,
+        revision: str | None = None,
+        min_revision: str | None = None,
     ) -> Part:
-        """Returns the current version of a part, a retained `version`, or that of a `revision`."""
+        """Returns the current version of a part, a retained `version`, or that of a `revision`.
+
+        With `min_revision`, the answer is from that revision or a later one, and is faster.
+        """
         return self._failover.call(
-            lambda current: resolve_part(current, namespace, name, version, revision)
+            lambda current: resolve_part(current, namespace, name, version, revision, min_revision)
         )
 
     def list_namespaces(
@@ -170,7 +179,12 @@ class Client(ViewCalls):
             query.start_after = names[-1]
 
     def resolve_parts(
-        self, namespace: str, parts: Iterable[str | PartInfo], *, revision: str | None = None
+        self,
+        namespace: str,
+        parts: Iterable[str | PartInfo],
+        *,
+        revision: str | None = None,
+        min_revision: str | None = None,
     ) -> list[Part | None]:
         """Resolves names, or the versions of listed parts, up to 5,000 in each request.
 
@@ -186,7 +200,11 @@ class Client(ViewCalls):
         batch_size = 5000
         while batch := selectors[len(resolved) : len(resolved) + batch_size]:
             run_try = functools.partial(
-                resolve_parts, namespace=namespace, selectors=batch, revision=revision
+                resolve_parts,
+                namespace=namespace,
+                selectors=batch,
+                revision=revision,
+                min_revision=min_revision,
             )
             try:
                 resolved += self._failover.call(run_try)
@@ -209,6 +227,7 @@ class Client(ViewCalls):
         start_after: str = "",
         page_size: int = 1000,
         revision: str | None = None,
+        min_revision: str | None = None,
         include_attributes: bool = False,
     ) -> Iterator[PartInfo]:
         """Yields the parts of one instant in byte order of their names.
@@ -223,6 +242,7 @@ class Client(ViewCalls):
             start_after=start_after,
             page_size=page_size,
             revision=revision,
+            min_revision=min_revision,
             include_attributes=include_attributes,
         )
         return (entry for entry in entries if isinstance(entry, PartInfo))
@@ -236,10 +256,13 @@ class Client(ViewCalls):
         start_after: str = "",
         page_size: int = 1000,
         revision: str | None = None,
+        min_revision: str | None = None,
         include_attributes: bool = False,
     ) -> Iterator[PartInfo | CommonPrefix]:
         """Like `list_parts`, but groups the names that contain `delimiter` after `prefix`."""
-        query = ListQuery(prefix, start_after, page_size, delimiter, revision)
+        query = ListQuery(
+            prefix, start_after, page_size, delimiter, revision, min_revision=min_revision
+        )
         query.include_attributes = "true" if include_attributes else None
         path = format_path(namespace, "parts")
         decode = functools.partial(query.decode_entries, namespace)

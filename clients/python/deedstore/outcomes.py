@@ -42,6 +42,8 @@ class Committed(_Outcome):
 
     parts: tuple[BoundName, ...]
     evidence: Evidence | None = None
+    revision: str | None = None
+    """A read of the home namespace with this `min_revision` sees the commit."""
 
 
 @dataclass(frozen=True)
@@ -73,7 +75,9 @@ def decode_outcome(body: dict[str, Any], operation_id: str, home_namespace: str)
     evidence = evidence and Evidence(evidence["segment_key"], evidence["attempt_id"])
     if body["outcome"] == "committed":
         parts = (BoundName(p["namespace"], p["name"], p["version"]) for p in body["parts"])
-        return Committed(operation_id, home_namespace, tuple(parts), evidence)
+        return Committed(
+            operation_id, home_namespace, tuple(parts), evidence, body.get("revision") or None
+        )
     fields = (operation_id, home_namespace, body["reason"], body["message"])
     if body["outcome"] == "refused":
         return Refused(*fields, body.get("mutation_index"), evidence)
