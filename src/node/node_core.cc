@@ -103,6 +103,7 @@ Task<Result<ResolvedParts>> ResolveAtRevision(NodeComponents& node, ResolveReque
 
 NodeTuning ApplyOptionsToTuning(const NodeOptions& options, NodeTuning tuning) {
   tuning.leader.log.allows_zonal_fallback = options.allows_zonal_fallback;
+  tuning.placement.max_state_bytes = options.buffer_limit_bytes / 2;
   return tuning;
 }
 
@@ -183,7 +184,7 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   }
   if (options.mode == NodeMode::kServer) {
     DEED_CO_RETURN_IF_ERROR((co_await components_->own_log.WaitForSession(deadline)).status());
-    components_->placement_service.Start();
+    co_await components_->placement_service.Start();
     components_->resharding.Spawn(components_->resharder.Run());
     components_->resharding.Spawn(components_->cut_publisher.Run());
     components_->resharding.Spawn(components_->clock_monitor.Run());

@@ -2,10 +2,11 @@
 
 namespace deed {
 
-void PlacementService::Start() {
+Task<> PlacementService::Start() {
   tasks.Spawn(balancer.Run());
   tasks.Spawn(gossip.Run());
   tasks.Spawn(health.Run());
+  co_return;
 }
 
 Task<std::optional<pb::Reply>> PlacementService::Serve(const pb::Request& request,

@@ -11,7 +11,7 @@ namespace deed {
 // The wiring of this layer, and its side of the requests of verified peers (S25).
 struct PlacementService {
   // Only a server gossips, checks its health and moves its shards.
-  void Start();
+  Task<> Start();
 
   // Returns the reply, unless the request is for a shard that this node leads.
   Task<std::optional<pb::Reply>> Serve(const pb::Request& request, TimePoint deadline);

@@ -26,6 +26,8 @@ struct PlacementTuning {
   Duration min_tenure = 2s;
   // The load up to which a leader adopts shards.
   double capacity = 1100;
+  // It accepts optional moves only up to these bytes of resident manifests.
+  uint64_t max_state_bytes = uint64_t{256} << 20;
   // Logs are merged only after the network has had no queue for this long, also since the start.
   // See journal/standard-fleet.md.
   Duration min_uncongested_duration = 60s;
