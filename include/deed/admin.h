@@ -35,6 +35,7 @@ enum class FsckProblemKind {
   kDamagedControlObject,
   kDamagedTrailer,  // An object is truncated after the last byte that is in use.
   kLostReceipts,    // Archived receipts are unreadable, so their operations are unresolved.
+  kDamagedCopy,     // One of the two copies of a catalog run is damaged or missing.
 };
 
 // Returns the snake_case name of `kind`, such as "missing_object".

@@ -37,6 +37,8 @@ std::string_view GetProblemName(FsckProblemKind kind) {
       return "damaged_trailer";
     case FsckProblemKind::kLostReceipts:
       return "lost_receipts";
+    case FsckProblemKind::kDamagedCopy:
+      return "damaged_copy";
   }
   return "unknown";
 }

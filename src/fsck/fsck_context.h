@@ -12,6 +12,7 @@
 #include "fsck/fsck_survey.h"
 #include "gc/collector_tuning.h"
 #include "gc/run_cache.h"
+#include "replica/catalog_reader.h"
 #include "replica/log_tail_cache.h"
 
 namespace deed {
@@ -58,6 +59,7 @@ struct FsckContext {
   const RepairChecks repair_checks = {};
   LogTailCache tails{pool};
   RunCache runs{pool, IndexTuning().cache_bytes};
+  CatalogReader catalog{pool, /*cache_bytes=*/size_t{16} << 20};
   // The index may list a blob for a whole pass after its last reference was removed.
   bool is_merged_in_slices = false;
   PoolSurvey survey = {};

@@ -64,22 +64,37 @@ void TracedCounts::AddReachableSpan(const pb::Span& span) {
       {1, static_cast<int64_t>(span.size()), static_cast<int64_t>(span.offset() + span.size())});
 }
 
-void TracedCounts::UndoChange(const pb::Change& change) {
+void TracedCounts::UndoRunEdits(const pb::Change& change) {
   for (const pb::ReceiptRun& run : change.receipt_edit().added_runs()) {
     AddSpan(run.span(), -1);
   }
   for (const pb::ReceiptRun& run : change.receipt_edit().removed_runs()) {
     AddSpan(run.span(), 1);
   }
-  const auto add_parts = [this](const auto& parts, int64_t count) {
-    for (const pb::Part& part : parts) {
+  const pb::CatalogEdit& edit = change.catalog_edit();
+  for (const auto& [runs, count] :
+       {std::pair(&edit.added_runs(), -1), std::pair(&edit.removed_runs(), 1)}) {
+    for (const pb::CatalogRun& run : *runs) {
+      for (const pb::Span& copy : run.copies()) {
+        AddSpan(copy, count);
+      }
+    }
+  }
+}
+
+void TracedCounts::UndoPartChanges(const pb::Change& change,
+                                   absl::FunctionRef<bool(const std::string&)> is_selected) {
+  for (const auto& [parts, count] :
+       {std::pair(&change.added(), -1), std::pair(&change.removed(), 1)}) {
+    for (const pb::Part& part : *parts) {
+      if (!is_selected(part.name())) {
+        continue;
+      }
       for (const pb::Span& span : part.content().spans()) {
         AddSpan(span, count);
       }
     }
-  };
-  add_parts(change.added(), -1);
-  add_parts(change.removed(), 1);
+  }
 }
 
 void TracedCounts::AddSpan(const pb::Span& span, int64_t count) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <optional>
 #include <string>
@@ -78,7 +80,10 @@ class TracedCounts {
   void AddReachablePart(const pb::Part& part);
   void AddReachableSpan(const pb::Span& span);
 
-  void UndoChange(const pb::Change& change);
+  // Together these undo `change`. `is_selected` takes the name of a part.
+  void UndoRunEdits(const pb::Change& change);
+  void UndoPartChanges(const pb::Change& change,
+                       absl::FunctionRef<bool(const std::string&)> is_selected);
   void Add(const std::string& object_id, const IndexValue& change);
 
   // Adds the objects of `page` as one step. Adding an object twice changes nothing.

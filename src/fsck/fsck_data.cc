@@ -13,6 +13,7 @@
 #include "catalog/manifest.h"
 #include "catalog/version.h"
 #include "data/extent_reader.h"
+#include "fsck/fsck_catalog.h"
 #include "fsck/fsck_objects.h"
 #include "fsck/fsck_receipts.h"
 #include "replica/replica_loader.h"
@@ -77,11 +78,15 @@ class DataVerifier {
       status = co_await VerifyReceiptRuns(context_, loader, name);
     }
     if (status.ok()) {
-      const auto view = std::views::values(loader.state().parts());
-      const std::vector<PartPointer> parts(view.begin(), view.end());
-      status = co_await RunInParallel(
+      status = co_await VerifyCatalogRuns(context_, loader.state(), name);
+    }
+    const auto verify_parts = [&](std::vector<PartPointer> parts) -> Task<Status> {
+      co_return co_await RunInParallel(
           context_.pool.runtime, parts.size(), kConcurrentPartCount,
           [&](size_t index) { return VerifyPart(loader, name, parts[index]); });
+    };
+    if (status.ok()) {
+      status = co_await ScanShardParts(context_, loader, /*includes_dropped=*/false, verify_parts);
     }
     co_return context_.AddDamage(
         status, {.kind = FsckProblemKind::kUnreadableNamespace, .namespace_name = name});
@@ -131,8 +136,7 @@ class DataVerifier {
   // A loader's state is valid only while no refresh runs, so refreshes do not overlap.
   Task<Result<PartPointer>> ResolveAgain(ReplicaLoader& loader, std::string name) {
     const auto permit = co_await refresh_lock_.Acquire(1);
-    DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
-    co_return loader.state().FindPart(name);
+    co_return co_await ReadCurrentPart(context_, loader, std::move(name));
   }
 
   bool ReportMissingObjects(const pb::Part& part, std::set<std::string> missing_ids,

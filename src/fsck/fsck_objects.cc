@@ -5,7 +5,9 @@
 
 #include "attempt/reader.h"
 #include "attempt/replacement.h"
+#include "catalog/internal_parts.h"
 #include "catalog/version.h"
+#include "fsck/fsck_catalog.h"
 #include "fsck/fsck_listing.h"
 #include "fsck/fsck_receipts.h"
 #include "log/log_evidence.h"
@@ -88,17 +90,40 @@ Task<Status> ObjectProblems::ReportNamespace(std::string namespace_name) {
       }
     }
   };
-  for (const auto& [name, part] : loader.state().parts()) {
-    const pb::Content content = part->DecodeContent();
-    std::ranges::for_each(content.spans(), add_object);
+  std::vector<pb::Part> parts;
+  const auto add_parts = [&](std::vector<PartPointer> batch) -> Task<Status> {
+    const auto has_problem = [this](const SpanFields& span) {
+      return problems_.contains(std::string(span.object_id));
+    };
+    for (const PartPointer& part : batch) {
+      if (!IsControlName(part->name()) && std::ranges::any_of(part->GetSpans(), has_problem)) {
+        std::ranges::for_each(parts.emplace_back(part->Decode()).content().spans(), add_object);
+      }
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await ScanShardParts(context_, loader, /*includes_dropped=*/false, add_parts));
+  std::vector<pb::Span> copies;
+  for (const CatalogRunPointer& run : ListReferencedRuns(loader.state())) {
+    copies.insert(copies.end(), run->copies().begin(), run->copies().end());
   }
+  std::ranges::for_each(copies, add_object);
   const std::vector<ReceiptRunPointer>& runs = loader.state().receipts().runs().entries();
   for (const ReceiptRunPointer& run : runs) {
     add_object(run->span());
   }
   DEED_CO_RETURN_IF_ERROR(co_await ReadStoredSizes(context_, sizes));
-  for (const auto& [name, part] : loader.state().parts()) {
-    ReportPart(namespace_name, part->Decode(), sizes);
+  for (const pb::Part& part : parts) {
+    ReportPart(namespace_name, part, sizes);
+  }
+  for (const pb::Span& copy : copies) {
+    for (FsckProblem& problem : FindProblems(copy, sizes)) {
+      context_.AddProblem(
+          IsDataProblem(problem.kind)
+              ? DescribeDamagedCopy(namespace_name, problem.object_key, problem.message)
+              : std::move(problem));
+    }
   }
   for (const ReceiptRunPointer& run : runs) {
     for (FsckProblem& problem : FindProblems(run->span(), sizes)) {

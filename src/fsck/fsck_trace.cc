@@ -7,6 +7,7 @@
 #include "attempt/listing.h"
 #include "base/names.h"
 #include "catalog/internal_parts.h"
+#include "fsck/fsck_catalog.h"
 #include "gc/index_root.h"
 #include "log/checkpoint.h"
 #include "log/log_evidence.h"
@@ -59,6 +60,7 @@ class Tracer {
     // The traced state includes all earlier terms, and `traced_term` below `traced_position`.
     uint64_t traced_term = 0;
     uint64_t traced_position = 0;
+    std::vector<pb::FsckCheckpoint::Namespace::NameRange> earlier_ranges = {};
   };
   using LogVisitor = Task<Status> (Tracer::*)(LogId, const pb::LogCut&, const LogView&);
 
@@ -223,32 +225,16 @@ class Tracer {
     if (!loader.binding().exists()) {
       co_return Status();
     }
-    const LogView& view = loader.GetCurrentView();
     pb::FsckCheckpoint::Namespace result;
     result.set_name(name);
-    result.set_term(traced.traced_term);
-    result.set_position(view.checkpoint->position() + view.segments.size());
-    for (const pb::Binding::Term& term : loader.binding().value.terms()) {
-      if (term.log_id() != 0) {
-        result.add_log_ids(term.log_id());
-      }
-    }
+    DEED_CO_RETURN_IF_ERROR(co_await TraceParts(loader, result));
     if (!loader.state().partners().empty()) {
       summary_.partner_tables[name] = loader.state().partners();
     }
-    for (const auto& [part_name, part] : loader.state().parts()) {
-      counts_.AddReachablePart(part->Decode());
-      if (!IsInternalName(part->name())) {
-        result.set_logical_bytes(result.logical_bytes() + part->GetFields().content.size);
-        result.set_part_count(result.part_count() + 1);
-      } else if (part->name().starts_with(kIntentPrefix) ||
-                 part->name().starts_with(kDecisionPrefix)) {
-        summary_.transaction_parts.emplace(name, part);
+    for (const CatalogRunPointer& run : loader.state().part_table().runs().GetRuns()) {
+      for (const pb::Span& copy : run->copies()) {
+        counts_.AddReachableSpan(copy);
       }
-      DEED_CO_RETURN_IF_ERROR(co_await counts_.Flush());
-    }
-    for (const auto& [part_name, part] : loader.state().dropped_parts()) {
-      counts_.AddReachablePart(part->Decode());
     }
     for (const ReceiptRunPointer& run : loader.state().receipts().runs().entries()) {
       counts_.AddReachableSpan(run->span());
@@ -263,11 +249,49 @@ class Tracer {
                                   .namespace_name = name});
   }
 
+  Task<Status> TraceParts(ReplicaLoader& loader, pb::FsckCheckpoint::Namespace& result) {
+    const auto record_state = [&] {
+      const LogView& view = loader.GetCurrentView();
+      result.set_term(GetCurrentTerm(loader.binding().value).term());
+      result.set_position(view.checkpoint->position() + view.segments.size());
+      for (const pb::Binding::Term& term : loader.binding().value.terms()) {
+        if (term.log_id() != 0) {
+          result.add_log_ids(term.log_id());
+        }
+      }
+    };
+    const auto end_range = [&](const std::string& last_name) {
+      record_state();
+      pb::FsckCheckpoint::Namespace::NameRange& range = *result.add_earlier_ranges();
+      range.set_last_name(last_name);
+      range.set_term(result.term());
+      range.set_position(result.position());
+    };
+    const auto add_parts = [&](std::vector<PartPointer> parts) {
+      for (PartPointer& part : parts) {
+        counts_.AddReachablePart(part->Decode());
+        if (part->name().starts_with(kIntentPrefix) || part->name().starts_with(kDecisionPrefix)) {
+          summary_.transaction_parts.emplace(result.name(), std::move(part));
+        } else if (!IsInternalName(part->name()) &&
+                   loader.state().part_table().FindDropPosition(*part) == 0) {
+          result.set_logical_bytes(result.logical_bytes() + part->GetFields().content.size);
+          result.set_part_count(result.part_count() + 1);
+        }
+      }
+      return counts_.Flush();
+    };
+    DEED_CO_RETURN_IF_ERROR(
+        co_await ScanShardParts(context_, loader, /*includes_dropped=*/true, add_parts, end_range));
+    record_state();
+    co_return Status();
+  }
+
   void RecordNamespace(const pb::FsckCheckpoint::Namespace& result) {
     Namespace& traced = namespaces_[result.name()];
     traced.is_traced = true;
     traced.traced_term = result.term();
     traced.traced_position = result.position();
+    traced.earlier_ranges.assign(result.earlier_ranges().begin(), result.earlier_ranges().end());
     for (const uint64_t log_id : result.log_ids()) {
       logs_.insert({log_id});
     }
@@ -395,10 +419,21 @@ class Tracer {
   void UndoSegment(const pb::Segment& segment) {
     for (const pb::Change& change : segment.changes()) {
       const auto entry = namespaces_.find(change.namespace_name());
-      if (entry != namespaces_.end() &&
-          std::pair(change.term(), segment.slot().sequence()) <
-              std::pair(entry->second.traced_term, entry->second.traced_position)) {
-        counts_.UndoChange(change);
+      if (entry == namespaces_.end()) {
+        continue;
+      }
+      const Namespace& traced = entry->second;
+      const std::pair position(change.term(), segment.slot().sequence());
+      const auto is_included = [&](const std::string& name) {
+        const auto range = std::ranges::find_if(traced.earlier_ranges, [&](const auto& earlier) {
+          return name <= earlier.last_name();
+        });
+        return range == traced.earlier_ranges.end() ||
+               position < std::pair(range->term(), range->position());
+      };
+      if (position < std::pair(traced.traced_term, traced.traced_position)) {
+        counts_.UndoRunEdits(change);
+        counts_.UndoPartChanges(change, is_included);
       }
     }
   }

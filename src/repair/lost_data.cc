@@ -145,7 +145,7 @@ class ShardDiscarder {
 
   Task<Status> RemoveInternalPart(const PartProblems& problems) {
     const std::string& name = problems[0].part_name;
-    DEED_CO_ASSIGN_OR_RETURN(const ShardLeaderPointer leader, co_await AcquireShard());
+    DEED_CO_ASSIGN_OR_RETURN(ShardLeaderPointer leader, co_await AcquireShard());
     if (!IsRetainedName(name)) {
       // The leader resolves the intent of a staged part, which the next check finds by its name.
       const TimePoint deadline = context_.GetDeadline();
@@ -155,7 +155,14 @@ class ShardDiscarder {
       }
       co_return Status();
     }
-    const PartPointer part = leader->state().FindPart(name);
+    BlockSet blocks;
+    PartPointer part = leader->state().FindPart(name, blocks);
+    while (!blocks.is_complete()) {
+      DEED_CO_RETURN_IF_ERROR(
+          co_await session_->ReadMissingBlocks(*leader, blocks, context_.GetDeadline()));
+      DEED_CO_ASSIGN_OR_RETURN(leader, co_await AcquireShard());
+      part = leader->state().FindPart(name, blocks);
+    }
     if (part == nullptr) {
       co_return Status();
     }

@@ -13,6 +13,7 @@
 #include "base/names.h"
 #include "format/keys.h"
 #include "format/shard_name.h"
+#include "fsck/fsck_catalog.h"
 #include "fsck/fsck_trace.h"
 #include "gc/retirement.h"
 #include "pool/binding.h"
@@ -196,7 +197,12 @@ class NamespaceRepair {
       co_return false;
     }
     ReplicaLoader loader(context_.pool, context_.fsck.tails, ShardId(name));
-    const Status status = co_await loader.Refresh(context_.GetDeadline());
+    Status status = co_await loader.Refresh(context_.GetDeadline());
+    if (status.ok()) {
+      status = co_await ScanShardParts(
+          context_.fsck, loader, /*includes_dropped=*/true,
+          [](std::vector<PartPointer> /*parts*/) -> Task<Status> { co_return Status(); });
+    }
     DEED_CO_RETURN_IF_ERROR(context_.fsck.IsDamage(status) ? Status() : status);
     co_return !status.ok();
   }

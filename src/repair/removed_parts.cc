@@ -32,17 +32,26 @@ void AddPart(std::string_view shard, PartPointer part, std::vector<UnboundPart>&
   }
 }
 
-void AddPartsOfScope(std::string_view shard, const NamespaceState& state, const pb::Scope& scope,
-                     std::vector<UnboundPart>& parts) {
+Task<Status> AddPartsOfScope(FsckContext& context, std::string_view shard, const PartTable& table,
+                             const pb::Scope& scope, std::vector<UnboundPart>& parts) {
   for (const std::string& name : scope.names()) {
-    AddPart(shard, state.FindPart(name), parts);
+    BlockSet blocks(&context.catalog.cache());
+    PartPointer part = table.Find(name, blocks);
+    while (!blocks.is_complete()) {
+      DEED_CO_RETURN_IF_ERROR(
+          co_await context.catalog.ReadMissingBlocks(blocks, context.GetDeadline()));
+      part = table.Find(name, blocks);
+    }
+    AddPart(shard, std::move(part), parts);
   }
   for (const std::string& prefix : scope.prefixes()) {
-    for (auto entry = state.parts().lower_bound(GetFirstVisibleName(prefix));
-         entry != state.parts().end() && entry->second->name().starts_with(prefix); ++entry) {
-      AddPart(shard, entry->second, parts);
+    DEED_CO_ASSIGN_OR_RETURN(std::vector<PartPointer> found,
+                             co_await context.catalog.ReadParts(table, {prefix}, kNoDeadline));
+    for (PartPointer& part : found) {
+      AddPart(shard, std::move(part), parts);
     }
   }
+  co_return Status();
 }
 
 std::string GetCopyName(const UnboundPart& removed) {
@@ -201,7 +210,8 @@ Task<Result<std::vector<UnboundPart>>> FindRemovedParts(FsckContext& context,
       DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context.GetDeadline()));
       state = &loader.state();
     }
-    AddPartsOfScope(shard, *state, scope, parts);
+    DEED_CO_RETURN_IF_ERROR(
+        co_await AddPartsOfScope(context, shard, state->part_table(), scope, parts));
   }
   // The logs are read a second time, so that only these manifests stay in memory.
   const std::set<uint64_t> try_ids = transactions.ListDividedTries();

@@ -21,6 +21,7 @@
 #include "pool/pool_upgrade.h"
 #include "pool/store_safety.h"
 #include "pool/unloaded_directory.h"
+#include "repair/catalog_repair.h"
 #include "repair/control_repair.h"
 #include "repair/loss_lists.h"
 #include "repair/lost_data.h"
@@ -40,22 +41,13 @@ bool IsDataProblem(const FsckProblem& problem) {
 }
 
 bool AffectsIndex(const FsckProblem& problem) {
-  return !IsDataProblem(problem) && problem.kind != FsckProblemKind::kDamagedControlObject;
+  return !IsDataProblem(problem) && problem.kind != FsckProblemKind::kDamagedControlObject &&
+         problem.kind != FsckProblemKind::kDamagedCopy;
 }
 
 // Keeps every remaining byte as the payload. A segment becomes a pack, since its records are lost.
 Task<Status> AppendTrailer(PoolAccess& pool, std::string key, TimePoint deadline) {
-  // No checksum covers all these bytes, so only two equal replies exclude damage in transit.
-  std::optional<Cord> previous_body;
-  const auto verify = [&](const GetReply& reply) {
-    return std::exchange(previous_body, reply.body) == reply.body
-               ? Status()
-               : MakeError(StatusCode::kUnavailable, "no two consecutive replies are equal");
-  };
-  DEED_CO_ASSIGN_OR_RETURN(
-      GetReply object,
-      co_await ReadVerified(pool, {.key = key, .traffic_class = TrafficClass::kBulk}, verify,
-                            deadline));
+  DEED_CO_ASSIGN_OR_RETURN(GetReply object, co_await ReadWholeObject(pool, key, deadline));
   if (DecodeTrailer(object.body).ok()) {
     co_return Status();  // It was restored meanwhile.
   }
@@ -169,7 +161,9 @@ Task<Result<bool>> RepairProblems(RepairContext& context, const FsckReport& chec
   DEED_CO_RETURN_IF_ERROR(co_await SurveyPool(context.fsck));
   DEED_CO_RETURN_IF_ERROR(co_await RepairWriteOnceObjects(context));
   for (const FsckProblem& problem : check.problems) {
-    if (problem.object_key == GetBindingMarkerKey(problem.namespace_name)) {
+    if (problem.kind == FsckProblemKind::kDamagedCopy) {
+      DEED_CO_RETURN_IF_ERROR(co_await RestoreRunCopies(context, problem));
+    } else if (problem.object_key == GetBindingMarkerKey(problem.namespace_name)) {
       DEED_CO_RETURN_IF_ERROR(
           co_await context.RunAction(problem.object_key, "rebuild the marker from the binding",
                                      RepairMarker(context, ShardId(problem.namespace_name))));

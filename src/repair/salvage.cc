@@ -11,6 +11,7 @@
 #include "catalog/version.h"
 #include "format/keys.h"
 #include "fsck/fsck_objects.h"
+#include "repair/catalog_repair.h"
 #include "replica/marker_snapshot.h"
 #include "replica/replica_loading.h"
 #include "zonal/zonal_store.h"
@@ -290,6 +291,7 @@ Task<Result<Salvage>> SalvageNamespace(FsckContext& context, TermLocations locat
   const uint64_t term = locations.last_term;
   Salvager salvager(context, std::move(locations));
   DEED_CO_ASSIGN_OR_RETURN(Salvage salvage, co_await salvager.SalvageTerm(term));
+  DEED_CO_RETURN_IF_ERROR(co_await SalvageCatalogRuns(context, salvage));
   if (!salvage.losses.empty()) {
     DEED_CO_RETURN_IF_ERROR(RemoveOutdatedIntents(salvage.replica));
   }
@@ -299,24 +301,33 @@ Task<Result<Salvage>> SalvageNamespace(FsckContext& context, TermLocations locat
 Task<Result<std::vector<RepairLoss>>> FindLostParts(FsckContext& context,
                                                     const ShardReplica& replica) {
   StoredSizes sizes;
-  for (const auto& [name, part] : replica.state().parts()) {
-    const pb::Content content = part->DecodeContent();
-    for (const pb::Span& span : content.spans()) {
-      sizes.try_emplace(span.object_id());
-    }
-  }
-  DEED_CO_RETURN_IF_ERROR(co_await ReadStoredSizes(context, sizes));
   std::vector<RepairLoss> losses;
-  for (const auto& [name, part] : replica.state().parts()) {
-    const pb::Content content = part->DecodeContent();
-    for (const pb::Span& span : content.spans()) {
-      if (!IsSpanStored(span, sizes)) {
-        losses.push_back({replica.id().namespace_name(), std::string(part->name()),
-                          FormatVersion(part->version()), GetObjectKey(span.object_id()),
-                          "the object is missing or truncated"});
+  const auto check_parts = [&](std::vector<PartPointer> batch) -> Task<Status> {
+    std::vector<pb::Part> parts;
+    StoredSizes new_sizes;
+    std::erase_if(batch, [](const PartPointer& part) { return IsControlName(part->name()); });
+    for (const PartPointer& part : batch) {
+      for (const pb::Span& span : parts.emplace_back(part->Decode()).content().spans()) {
+        if (!sizes.contains(span.object_id())) {
+          new_sizes.try_emplace(span.object_id());
+        }
       }
     }
-  }
+    DEED_CO_RETURN_IF_ERROR(co_await ReadStoredSizes(context, new_sizes));
+    sizes.merge(new_sizes);
+    for (const pb::Part& part : parts) {
+      for (const pb::Span& span : part.content().spans()) {
+        if (!IsSpanStored(span, sizes)) {
+          losses.push_back({replica.id().namespace_name(), part.name(),
+                            FormatVersion(part.version()), GetObjectKey(span.object_id()),
+                            "the object is missing or truncated"});
+        }
+      }
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await context.catalog.ScanParts(
+      replica.state().part_table(), {.includes_internal = true}, check_parts, kNoDeadline));
   co_return losses;
 }
 

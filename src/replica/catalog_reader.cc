@@ -171,9 +171,10 @@ Task<Result<Cord>> CatalogReader::ReadAnyCopy(const Extent& extent, TimePoint de
 }
 
 Task<Status> CatalogReader::ScanParts(PartTable table, PartScanOptions options, BatchVisitor visit,
-                                      TimePoint deadline) {
+                                      TimePoint deadline, std::string start_after) {
   BlockSet blocks = BlockSet::CreateForScan();
   PartCursor cursor(table, std::move(options), blocks);
+  cursor.SeekAfter(start_after);
   for (bool is_at_end = false; !is_at_end;) {
     std::vector<PartPointer> batch;
     size_t name_count = 0;

@@ -27,7 +27,7 @@ class CatalogReader {
   // bounded memory. An error of `visit` ends the scan. For kMissingObject, see above.
   using BatchVisitor = std::function<Task<Status>(std::vector<PartPointer>)>;
   Task<Status> ScanParts(PartTable table, PartScanOptions options, BatchVisitor visit,
-                         TimePoint deadline);
+                         TimePoint deadline, std::string start_after = {});
 
   // The same, for a caller that needs all parts at once.
   Task<Result<std::vector<PartPointer>>> ReadParts(PartTable table, PartScanOptions options,

@@ -30,6 +30,33 @@ void OmitAppliedRemovals(const absl::flat_hash_set<std::string>& names, const Pa
   }
 }
 
+// After a lost change, the list of runs may differ from the leader's, and so may the resident
+// entries. So `edit` removes only listed runs, and a flush keeps all resident entries.
+void AdaptCatalogEdit(const PartTable& table, pb::CatalogEdit& edit) {
+  const pb::CatalogEdit logged = edit;
+  edit.clear_removed_runs();
+  for (const CatalogRunPointer& run : table.runs().GetRuns()) {
+    const auto overlaps = [&](const pb::CatalogRun& other) {
+      return other.tier() == run->tier() && other.first_name() <= run->last_name() &&
+             run->first_name() <= other.last_name();
+    };
+    if (std::ranges::any_of(logged.removed_runs(), overlaps) ||
+        std::ranges::any_of(logged.added_runs(), overlaps)) {
+      *edit.add_removed_runs() = *run;
+    }
+  }
+  if (logged.evicts_parts()) {
+    edit.clear_evicts_parts();
+    edit.clear_last_name();
+    edit.clear_shadows();
+    for (const pb::Shadow& shadow : logged.shadows()) {
+      if (!table.shadows().contains(shadow.name())) {
+        *edit.add_shadows() = shadow;
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void ShardReplica::Reset(uint64_t term, uint64_t position) {
@@ -89,12 +116,16 @@ Status ShardReplica::ApplyChange(const pb::Change& change, const pb::Slot& slot)
   for (const auto* parts : {&change.removed(), &change.added()}) {
     for (const pb::Part& part : *parts) {
       removals.add_removed_names(part.name());
+      removals.add_removed_names(part.name());  // A resident part may be stored too.
     }
   }
   AddUnknownShadows(removals);
   DEED_RETURN_IF_ERROR(state_.LoadPiece(DecodedPiece(std::move(removals))));
   pb::Change additions = change;
   additions.clear_removed();
+  if (change.has_catalog_edit()) {
+    AdaptCatalogEdit(state_.part_table(), *additions.mutable_catalog_edit());
+  }
   DEED_RETURN_IF_ERROR(state_.Apply(additions, slot));
   // A relocation has no `last_index`, and the record that bound its parts may be lost.
   pb::SnapshotPiece piece;
@@ -103,6 +134,18 @@ Status ShardReplica::ApplyChange(const pb::Change& change, const pb::Slot& slot)
         std::max({piece.last_index(), part.version().index(), part.version().bound_index()}));
   }
   return state_.LoadPiece(DecodedPiece(std::move(piece)));
+}
+
+Status ShardReplica::ReplaceRuns(std::vector<PartPointer> parts) {
+  pb::Change change;
+  for (const CatalogRunPointer& run : state_.part_table().runs().GetRuns()) {
+    *change.mutable_catalog_edit()->add_removed_runs() = *run;
+  }
+  DEED_RETURN_IF_ERROR(state_.Apply(change, pb::Slot()));
+  DecodedPiece piece;
+  piece.parts = std::move(parts);
+  TolerateLostChanges();
+  return ApplyPiece(std::move(piece));
 }
 
 Status ShardReplica::ApplySegment(const pb::Segment& segment) {

@@ -39,6 +39,8 @@ class ShardReplica {
 
   // Applies a piece of a snapshot or of a net delta.
   Status ApplyPiece(DecodedPiece piece);
+  // For a repair: removes all runs, and makes `parts` resident.
+  Status ReplaceRuns(std::vector<PartPointer> parts);
   // Applies the changes of the current term, unless the cursor has passed `segment`.
   Status ApplySegment(const pb::Segment& segment);
   // Returns the names that segments from `first_sequence` on added or removed, and forgets all such

@@ -1,0 +1,123 @@
+#include "fsck/fsck_catalog.h"
+
+#include <set>
+#include <utility>
+
+#include "attempt/reader.h"
+#include "catalog/internal_parts.h"
+#include "format/keys.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kConcurrentCatalogRunCount = 4;
+
+}  // namespace
+
+Task<Status> ScanShardParts(FsckContext& context, ReplicaLoader& loader, bool includes_dropped,
+                            CatalogReader::BatchVisitor visit,
+                            std::function<void(const std::string&)> on_reload) {
+  std::string last_name;
+  const auto visit_batch = [&](std::vector<PartPointer> parts) {
+    last_name = parts.back()->name();
+    return visit(std::move(parts));
+  };
+  for (std::set<std::string> failed_keys;;) {
+    const Status status = co_await context.catalog.ScanParts(
+        loader.state().part_table(),
+        {.includes_dropped = includes_dropped, .includes_internal = true}, visit_batch, kNoDeadline,
+        last_name);
+    if (!context.IsDamage(status)) {
+      co_return status;
+    }
+    if (!failed_keys.emplace(FindObjectKey(status.message())).second) {
+      co_return MakeError(StatusCode::kCorrupt, "a catalog run is lost: {}", status.message());
+    }
+    context.pool.runtime.Count<"fsck.reloaded_namespaces">();
+    if (on_reload) {
+      on_reload(last_name);
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context.GetDeadline()));
+  }
+}
+
+Task<Result<PartPointer>> ReadCurrentPart(FsckContext& context, ReplicaLoader& loader,
+                                          std::string name) {
+  BlockSet blocks(&context.catalog.cache());
+  for (bool needs_refresh = true;;) {
+    if (needs_refresh) {
+      DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context.GetDeadline()));
+    }
+    if (PartPointer part = loader.state().FindPart(name, blocks); blocks.is_complete()) {
+      co_return part;
+    }
+    const Status status = co_await context.catalog.ReadMissingBlocks(blocks, context.GetDeadline());
+    needs_refresh = status.code() == StatusCode::kMissingObject;
+    DEED_CO_RETURN_IF_ERROR(needs_refresh ? Status() : status);
+  }
+}
+
+std::vector<CatalogRunPointer> ListReferencedRuns(const NamespaceState& state) {
+  std::vector<CatalogRunPointer> runs = state.part_table().runs().GetRuns();
+  const auto add_runs = [&](const pb::RunSet& run_set) {
+    for (const pb::CatalogRun& run : run_set.runs()) {
+      runs.push_back(std::make_shared<pb::CatalogRun>(run));
+    }
+  };
+  for (auto entry = state.parts().begin();
+       entry != state.parts().end() && IsControlName(entry->second->name()); ++entry) {
+    const SerializedPart& part = *entry->second;
+    if (pb::Intent intent; part.name().starts_with(kIntentPrefix)) {
+      ParseControlPart(part, intent);
+      add_runs(intent.inherited());
+    } else if (pb::FormerRuns former; part.name().starts_with(kFormerRunsPrefix)) {
+      ParseControlPart(part, former);
+      add_runs(former.run_set());
+    }
+  }
+  return runs;
+}
+
+Task<Status> VerifyRunCopy(FsckContext& context, const pb::CatalogRun& run, int copy_index) {
+  const auto decode = [&](const GetReply& reply) {
+    return DecodeSortedRun(GetIndexRange(run), std::string(reply.body)).status();
+  };
+  const pb::Span& copy = run.copies(copy_index);
+  GetRequest request{.key = GetCopyKey(run, copy_index),
+                     .range = ByteRange{copy.offset(), copy.size()},
+                     .traffic_class = TrafficClass::kBulk};
+  co_return (co_await ReadVerified(context.pool, std::move(request), decode, context.GetDeadline()))
+      .status();
+}
+
+FsckProblem DescribeDamagedCopy(const std::string& namespace_name, const std::string& object_key,
+                                const std::string& cause) {
+  return {.kind = FsckProblemKind::kDamagedCopy,
+          .message = "one of the two copies of a catalog run is damaged: " + cause,
+          .object_key = object_key,
+          .namespace_name = namespace_name};
+}
+
+Task<Status> VerifyCatalogRuns(FsckContext& context, const NamespaceState& state,
+                               std::string namespace_name) {
+  const std::vector<CatalogRunPointer> runs = ListReferencedRuns(state);
+  const auto verify_run = [&](size_t index) -> Task<Status> {
+    for (int copy_index = 0; copy_index < runs[index]->copies_size(); ++copy_index) {
+      const std::string key = GetCopyKey(*runs[index], copy_index);
+      if (!context.IsVerified(key)) {
+        continue;
+      }
+      const Status status = co_await VerifyRunCopy(context, *runs[index], copy_index);
+      DEED_CO_RETURN_IF_ERROR(context.IsDamage(status) ? Status() : status);
+      if (status.code() == StatusCode::kCorrupt) {
+        context.AddProblem(DescribeDamagedCopy(namespace_name, key, status.message()));
+      }
+    }
+    co_return Status();
+  };
+  co_return co_await RunInParallel(context.pool.runtime, runs.size(), kConcurrentCatalogRunCount,
+                                   verify_run);
+}
+
+}  // namespace deed

@@ -1,0 +1,37 @@
+// Reading the parts and the catalog runs of a shard, while its leader keeps replacing those runs.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "fsck/fsck_context.h"
+#include "replica/replica_loader.h"
+
+namespace deed {
+
+// Visits the bound and the internal parts of the shard that `loader` has loaded, in name order. If
+// a run is missing, it calls `on_reload` with the last visited name, refreshes `loader`, and
+// continues after that name. Fails with kCorrupt if the new state needs that run too (S114).
+Task<Status> ScanShardParts(FsckContext& context, ReplicaLoader& loader, bool includes_dropped,
+                            CatalogReader::BatchVisitor visit,
+                            std::function<void(const std::string&)> on_reload = nullptr);
+
+// Refreshes `loader`. Returns null for an absent name.
+Task<Result<PartPointer>> ReadCurrentPart(FsckContext& context, ReplicaLoader& loader,
+                                          std::string name);
+
+// Returns the runs of `state`, including those that its control parts list.
+std::vector<CatalogRunPointer> ListReferencedRuns(const NamespaceState& state);
+
+// Reads one copy whole. Fails with kCorrupt or kMissingObject if it is damaged.
+Task<Status> VerifyRunCopy(FsckContext& context, const pb::CatalogRun& run, int copy_index);
+
+FsckProblem DescribeDamagedCopy(const std::string& namespace_name, const std::string& object_key,
+                                const std::string& cause);
+
+// Reports the corrupt copies of the runs of `state`. The trace reports those that are missing.
+Task<Status> VerifyCatalogRuns(FsckContext& context, const NamespaceState& state,
+                               std::string namespace_name);
+
+}  // namespace deed
