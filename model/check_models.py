@@ -25,8 +25,8 @@ TIMEOUT_S = 3600
 SCENARIOS: dict[str, list[list[str]]] = {
     "log.pml": [["SCENARIO_LOG"], ["SCENARIO_HANDOVER"], ["SCENARIO_RECEIPT"]],
     "collector.pml": [[], ["OBJECT_COUNT=2", "MAX_ROUND=3", "MAX_ADD_COUNT=2"]],
-    "catalog_edits.pml": [[]],
-    "catalog_runs.pml": [[f"SCENARIO_{name}"] for name in ("LOOKUP", "READER", "VIEW", "ERASURE")],
+    "catalog_split.pml": [[]],
+    "catalog_runs.pml": [[f"SCENARIO_{name}"] for name in ("LOOKUP", "READER", "VIEW")],
     "collector_actors.pml": [[]],
     "index_correction.pml": [[]],
     "continued_records.pml": [[]],
@@ -69,7 +69,7 @@ class Check:
 def list_checks() -> list[Check]:
     """Returns the checks of every model, with the long exhaustive searches first."""
     checks = []
-    for path in sorted(MODEL_DIRECTORY.rglob("*.pml")):
+    for path in sorted(MODEL_DIRECTORY.glob("*.pml")):
         scenarios = SCENARIOS[path.name]
         checks += [Check(path, scenario, False) for scenario in scenarios]
         for flag in sorted(set(re.findall(r"\b(?:MUTANT|REACH)_\w+", path.read_text()))):

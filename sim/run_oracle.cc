@@ -60,6 +60,14 @@ void RunOracle::ObserveDecision(const pb::Part& part) {
       continue;
     }
     inherited_parts_.try_emplace({try_id, shard_name});
+    const auto& spans = parts.at(GetTryPartName(kIntentPrefix, try_id)).content().spans();
+    for (const pb::CatalogRun& run : intent.inherited().runs()) {
+      for (const pb::Span& copy : run.copies()) {
+        reporter_.Check(std::ranges::count(spans, copy.object_id(), &pb::Span::object_id) > 0,
+                        "S116: an intent of {} has no reference to one of its runs",
+                        FormatShardName(shard_name));
+      }
+    }
     for (const std::string& name : stored_names_[shard_name]) {
       if (!IsInternalName(name) &&
           reporter_.Check(parts.contains(name), "S116: a split or a join moves the dropped part {}",

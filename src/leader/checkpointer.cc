@@ -1,6 +1,7 @@
 #include "leader/checkpointer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <tuple>
 #include <utility>
@@ -20,6 +21,11 @@ constexpr Duration kBindingTimeout = 5s;
 constexpr size_t kTypicalChangeBytes = 512;
 // Encoding a block of receipts takes as long as encoding this many parts.
 constexpr size_t kPartsPerReceiptBlock = 8;
+
+// A term is worth a new snapshot once reading its sections costs this many times as much.
+constexpr double kMaxReadCostRatio = 2;
+// In units of `section_cost_bytes`.
+constexpr size_t kMinSnapshotBudget = 8;
 
 Status MakeSealedError(LogId log) {
   return MakeError(StatusCode::kUnavailable, "log {} is sealed", log.ToString());
@@ -105,14 +111,10 @@ Task<Status> Checkpointer::NameLatest(Epoch epoch) {
 // Returns no scan if all snapshots that are due fit in one step.
 Task<Checkpointer::ScanMap> Checkpointer::ScanLargeSnapshots() {
   const size_t parts_per_step = tuning_.parts_per_capture_step;
-  const bool is_full = IsRewriteDue() || IsFullCheckpointDue(latest_);
-  std::vector<ShardLeaderPointer> due_terms;
+  const std::vector<ShardLeaderPointer> due_terms = SelectDueSnapshots();
   size_t part_count = 0;
-  for (const auto& [id, shard] : session_.shards()) {
-    if (NeedsSnapshot(*shard, is_full)) {
-      due_terms.push_back(shard);
-      part_count += shard->state().parts().size();
-    }
+  for (const ShardLeaderPointer& shard : due_terms) {
+    part_count += shard->state().parts().size();
   }
   ScanMap scans;
   if (part_count <= parts_per_step) {
@@ -132,7 +134,7 @@ Task<Checkpointer::ScanMap> Checkpointer::ScanLargeSnapshots() {
 
 CheckpointInput Checkpointer::CaptureInput(ScanMap scans) {
   CheckpointInput input{.log = session_.log(),
-                        .previous = latest_,
+
                         .segments = session_.writer().TakeSegments(),
                         .dropped_terms = std::exchange(unlisted_terms_, {})};
   const bool has_scans = !scans.empty();
@@ -169,13 +171,13 @@ CheckpointInput Checkpointer::CaptureInput(ScanMap scans) {
       capture(*shard);
     }
   }
-  const bool is_full = IsRewriteDue() || IsFullCheckpointDue(latest_);
-  for (const auto& [id, shard] : session_.shards()) {
-    // After a scan, a snapshot that has only become due since then waits for the next checkpoint.
-    if (has_scans ? scans.contains({id.namespace_name(), shard->term()})
-                  : NeedsSnapshot(*shard, is_full)) {
-      capture(*shard);
-    }
+  // After a scan, a snapshot that has only become due since then waits for the next checkpoint.
+  for (const ShardLeaderPointer& shard :
+       has_scans ? std::vector<ShardLeaderPointer>() : SelectDueSnapshots()) {
+    capture(*shard);
+  }
+  while (!scans.empty()) {
+    capture(*listed_terms_.at(scans.begin()->first));
   }
   CaptureSummaries(input);
   return input;
@@ -214,24 +216,43 @@ void Checkpointer::CaptureSummaries(CheckpointInput& input) {
   }
 }
 
-bool Checkpointer::NeedsSnapshot(const ShardLeader& shard, bool is_full) const {
-  if (shard.is_partial()) {
-    return false;
+// The snapshots that only make loads cheaper take at most as many bytes as the changes do. A log of
+// many small tables would otherwise rewrite each for every change. Those that save the most go
+// first.
+std::vector<ShardLeaderPointer> Checkpointer::SelectDueSnapshots() const {
+  const bool is_full =
+      IsRewriteDue() || IsFullCheckpointDue(latest_) || session_.erasure().is_rewriting();
+  std::vector<ShardLeaderPointer> due_terms;
+  std::multimap<double, ShardLeaderPointer, std::greater<>> costly_terms;
+  for (const auto& [id, shard] : session_.shards()) {
+    if (shard->is_partial() ||
+        (!is_full && shard->has_snapshot() && shard->appended_position() <= latest_.position())) {
+      continue;
+    }
+    const pb::Checkpoint::TermState* term =
+        FindSnapshot(latest_, {shard->namespace_name(), shard->term()});
+    const NamespaceState& state = shard->state();
+    const size_t snapshot_bytes = state.EstimateEncodedBytes();
+    if (term == nullptr || is_full) {
+      due_terms.push_back(shard);
+    } else if (state.part_table().has_drops() && state.part_table().runs().empty()) {
+      // A purge would otherwise cause a snapshot of the dropped parts whenever they have halved.
+    } else if (term->summary().empty() && state.part_table().runs().empty() &&
+               snapshot_bytes >= tuning_.log.min_summarized_bytes) {
+      costly_terms.emplace(INFINITY, shard);
+    } else if (const double ratio = GetReadCostRatio(*term, snapshot_bytes, tuning_.log);
+               ratio > kMaxReadCostRatio) {
+      costly_terms.emplace(ratio, shard);
+    }
   }
-  const pb::Checkpoint::TermState* term =
-      FindSnapshot(latest_, {shard.namespace_name(), shard.term()});
-  if (term == nullptr || is_full || session_.erasure().is_rewriting()) {
-    return true;
+  const size_t max_bytes =
+      std::max(previous_segment_bytes_, kMinSnapshotBudget * tuning_.log.section_cost_bytes);
+  size_t size_bytes = 0;
+  for (auto term = costly_terms.begin(); term != costly_terms.end() && size_bytes < max_bytes;
+       ++term) {
+    size_bytes += due_terms.emplace_back(term->second)->state().EstimateEncodedBytes();
   }
-  // A purge would otherwise cause a snapshot of the dropped parts whenever they have halved.
-  const NamespaceState& state = shard.state();
-  if (shard.appended_position() <= latest_.position() || state.part_table().has_drops()) {
-    return false;
-  }
-  const size_t snapshot_bytes = state.EstimateEncodedBytes();
-  return IsSnapshotDue(*term, snapshot_bytes, tuning_.log) ||
-         (term->summary().empty() && state.part_table().runs().empty() &&
-          snapshot_bytes >= tuning_.log.min_summarized_bytes);
+  return due_terms;
 }
 
 Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {
@@ -240,9 +261,15 @@ Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {
     part_count += snapshot.parts.size() + snapshot.receipts.runs.size() +
                   snapshot.receipts.blocks.size() * kPartsPerReceiptBlock;
   }
+  previous_segment_bytes_ = 0;
   for (const Cord& segment : input.segments) {
-    part_count += segment.size() / kTypicalChangeBytes;
+    previous_segment_bytes_ += segment.size();
   }
+  part_count += previous_segment_bytes_ / kTypicalChangeBytes + latest_.terms_size();
+  // Nothing else reads the terms until the builder returns them, and a log may have 100,000.
+  auto terms = std::move(*latest_.mutable_terms());
+  input.previous = latest_;
+  *input.previous.mutable_terms() = std::move(terms);
   const auto builder = std::make_shared<CheckpointBuilder>(std::move(input), tuning_.log);
   while (true) {
     DEED_CO_RETURN_IF_ERROR(

@@ -41,7 +41,7 @@ class Checkpointer {
   Task<ScanMap> ScanLargeSnapshots();
   CheckpointInput CaptureInput(ScanMap scans);
   void CaptureSummaries(CheckpointInput& input);
-  bool NeedsSnapshot(const ShardLeader& shard, bool is_full) const;
+  std::vector<ShardLeaderPointer> SelectDueSnapshots() const;
   Task<Status> WriteCheckpoint(CheckpointInput input);
   Task<Status> WriteObjects(std::shared_ptr<CheckpointBuilder> builder, bool is_offloaded);
   Task<> WriteObject(uint64_t number, ObjectBody body, Status& error);
@@ -65,7 +65,8 @@ class Checkpointer {
   std::map<TermKey, ShardLeaderPointer> listed_terms_;
   // See CheckpointInput. The builder has them during a checkpoint.
   std::map<TermKey, NameIndexBuilder> unindexed_names_;
-  uint64_t min_intact_number_ = 0;  // Checkpoints with lower numbers may be damaged.
+  uint64_t min_intact_number_ = 0;     // Checkpoints with lower numbers may be damaged.
+  size_t previous_segment_bytes_ = 0;  // The metadata that the latest checkpoint has folded.
   Coalescer runs_;
 };
 

@@ -32,10 +32,11 @@ const TermState* FindTerm(const pb::Checkpoint& checkpoint, const TermKey& key) 
   return term != checkpoint.terms().end() && get_key(*term) == key ? &*term : nullptr;
 }
 
-bool IsSnapshotDue(const TermState& term, uint64_t snapshot_bytes, const LogOptions& options) {
-  return SumDecodedSizes(term.snapshot()) + SumDecodedSizes(term.deltas()) +
-             options.section_cost_bytes * term.deltas_size() >
-         2 * snapshot_bytes;
+double GetReadCostRatio(const TermState& term, uint64_t snapshot_bytes, const LogOptions& options) {
+  const uint64_t cost_bytes = SumDecodedSizes(term.snapshot()) + SumDecodedSizes(term.deltas()) +
+                              options.section_cost_bytes * term.deltas_size();
+  return static_cast<double>(cost_bytes) /
+         static_cast<double>(std::max<uint64_t>(snapshot_bytes, 1));
 }
 
 bool IsSummaryDue(const TermState& term, uint64_t summary_bytes, const LogOptions& options) {

@@ -50,10 +50,10 @@ inline const pb::Checkpoint::TermState* FindSnapshot(const pb::Checkpoint& check
   return term == nullptr || term->is_continuation() ? nullptr : term;
 }
 
-// Returns true if reading the sections of `term` costs twice as much as reading a new snapshot of
-// `snapshot_bytes` would.
-bool IsSnapshotDue(const pb::Checkpoint::TermState& term, uint64_t snapshot_bytes,
-                   const LogOptions& options);
+// Returns the cost of reading the sections of `term`, relative to that of a new snapshot of
+// `snapshot_bytes`.
+double GetReadCostRatio(const pb::Checkpoint::TermState& term, uint64_t snapshot_bytes,
+                        const LogOptions& options);
 
 // Returns true if the deltas after the summary of `term` cost more to read than a new summary of
 // `summary_bytes` justifies.

@@ -1,23 +1,22 @@
 /*
- * The design of journal/catalog-runs.md, which the code does not implement yet. Shards keep their
- * parts in sorted runs, which they flush, compact, and share in splits and joins, while leaders
- * change and the collector runs.
+ * Shards keep their parts in sorted runs (S113-S117), which they flush, compact, and share in
+ * splits and joins, while leaders change and the collector runs.
  *
  * Properties: the owner of a name finds exactly its bound version, a listed run exists, and the
  * count of each run equals its listings. Each scenario adds one:
  *   LOOKUP   A publish that has read runs binds no bound name.
  *   READER   A reader without a leader returns a version that was bound during its call.
  *   VIEW     A view returns the versions of its opening.
- *   ERASURE  Once all shards report an erasure, no listed run contains a removed version.
  *
  * Bounds: 2 names, 2 shards, 3 versions, 4 runs, 3 runs in a list, 2 splits or joins.
  *
  * Abstractions:
  *   - A record takes effect in one step. log.pml checks the logs.
  *   - A tier is one run, and a hash range is a bit mask of names. A split moves name 1 to shard 1.
- *   - The decision and the resolutions of a split are one step. shard_commit.pml checks them.
+ *   - The decision and the resolutions of a split are one step. catalog_split.pml checks them.
  *   - A run without a reference or a hold is deleted at once. collector.pml checks the rounds.
- *   - A retained part is a variable, which stands for a key with the hash of its name.
+ *   - A retained part is a variable, since a resolve asks every former owner of its name.
+ *   - A view reads the current owner of a name. Only the simulator checks the former runs.
  */
 
 #define NAME_COUNT 2
@@ -26,7 +25,7 @@
 #define MAX_LIST_SIZE 3
 #define MAX_RESHARD_COUNT 2
 
-/* An entry is a version, plus SHADOWS if it removes an older entry. SHADOWS alone is a tombstone. */
+/* An entry is a version, plus SHADOWS if it removes an older entry. It may be SHADOWS alone. */
 #define SHADOWS 4
 #define VERSION(entry) ((entry) & 3)
 #define BIT(name) (1 << (name))
@@ -36,12 +35,10 @@ typedef RunList { byte size; byte id[MAX_LIST_SIZE]; byte range[MAX_LIST_SIZE] }
 
 /* The state in effect. */
 Table recent[2];
-Table frozen[2];
 RunList list[2];
 byte owned_range[2];
 #define OWNER(name) ((owned_range[0] & BIT(name)) -> 0 : 1)
 #define IS_EMPTY(table) (table.entry[0] == 0 && table.entry[1] == 0)
-#define IS_FLUSHED(shard) (IS_EMPTY(recent[shard]) && IS_EMPTY(frozen[shard]))
 
 /* The store. Run 0 stands for an empty output. */
 Table stored[MAX_RUN + 1];
@@ -55,6 +52,7 @@ mtype = { NO_JOB, FLUSH, COMPACTION, UNLOCKED, LOCKED, PREPARED };
 mtype job = NO_JOB;
 byte job_shard, job_index, job_output, job_range;
 bit is_output_held;
+Table captured;
 
 /* A split or a join, with the runs that it has read from its source. */
 mtype reshard = UNLOCKED;
@@ -103,9 +101,7 @@ inline search_runs(runs, name) {
     skip
 }
 
-#define MEMORY_ENTRY(name) \
-    (recent[OWNER(name)].entry[name] -> recent[OWNER(name)].entry[name] \
-                                      : frozen[OWNER(name)].entry[name])
+#define MEMORY_ENTRY(name) recent[OWNER(name)].entry[name]
 
 inline find_version(name) {
     search_runs(list[OWNER(name)], name);
@@ -141,7 +137,8 @@ inline remove_empty_listings(runs) {
 inline forget_lookup() { has_lookup = 0; lookup_entry = 0 }
 
 inline end_job() {
-    job = NO_JOB; job_shard = 0; job_index = 0; job_output = 0; job_range = 0; is_output_held = 0
+    job = NO_JOB; job_shard = 0; job_index = 0; job_output = 0; job_range = 0; is_output_held = 0;
+    captured.entry[0] = 0; captured.entry[1] = 0
 }
 
 inline bind(name) {
@@ -164,21 +161,8 @@ inline remove(name) {
     fi;
 #endif
     bound_version[name] = 0;
-#ifdef MUTANT_FROZEN_ENTRY_GETS_NO_TOMBSTONE
-    older = MEMORY_ENTRY(name);
-    frozen[OWNER(name)].entry[name] = frozen[OWNER(name)].entry[name] & SHADOWS;
-#else
     older = recent[OWNER(name)].entry[name];
-#endif
     recent[OWNER(name)].entry[name] = (older -> older & SHADOWS : SHADOWS)
-}
-
-inline freeze(shard) {
-    for (n : 0 .. NAME_COUNT - 1) {
-        frozen[shard].entry[n] = recent[shard].entry[n];
-        recent[shard].entry[n] = 0
-    }
-    skip
 }
 
 inline write_output(kind, shard, output_range) {
@@ -198,8 +182,10 @@ inline write_output(kind, shard, output_range) {
 }
 
 inline start_flush(shard) {
-    output.entry[0] = frozen[shard].entry[0];
-    output.entry[1] = frozen[shard].entry[1];
+    for (n : 0 .. NAME_COUNT - 1) {
+        captured.entry[n] = recent[shard].entry[n];
+        output.entry[n] = captured.entry[n]
+    }
     write_output(FLUSH, shard, owned_range[shard])
 }
 
@@ -213,7 +199,7 @@ inline start_compaction(shard, index) {
         newer = VISIBLE_ENTRY(list[shard], index + 1, n);
         if
         :: older != 0 && newer != 0 ->
-#ifdef MUTANT_MERGE_FORGETS_OLDER_TOMBSTONE
+#ifdef MUTANT_MERGE_FORGETS_OLDER_SHADOW
             output.entry[n] = VERSION(newer)
 #else
             output.entry[n] = VERSION(newer) | (older & SHADOWS)
@@ -229,8 +215,20 @@ inline log_run_edit() {
     if
     :: job == FLUSH ->
         append_run(list[job_shard], job_output, job_range);
-        frozen[job_shard].entry[0] = 0;
-        frozen[job_shard].entry[1] = 0
+        for (n : 0 .. NAME_COUNT - 1) {
+            newer = recent[job_shard].entry[n];
+            older = captured.entry[n];
+            if
+            :: older == 0
+            :: older != 0 && VERSION(newer) == VERSION(older) -> newer = 0
+#ifdef MUTANT_FLUSH_FORGETS_REMOVAL
+            :: else -> newer = VERSION(newer)
+#else
+            :: else -> newer = VERSION(newer) | (VERSION(older) -> SHADOWS : 0)
+#endif
+            fi;
+            recent[job_shard].entry[n] = newer
+        }
     :: else ->
         reference_count[list[job_shard].id[job_index]]--;
         list[job_shard].id[job_index] = job_output;
@@ -281,15 +279,19 @@ inline resolve_reshard() {
         fi
     }
     remove_empty_listings(list[source]);
+#ifdef MUTANT_SHADOW_IS_NOT_INHERITED
+    recent[target].entry[1] = VERSION(recent[source].entry[1]);
+#else
+    recent[target].entry[1] = recent[source].entry[1];
+#endif
+    recent[source].entry[1] = 0;
     owned_range[source] = owned_range[source] & ~BIT(1);
     owned_range[target] = owned_range[target] | BIT(1);
 #ifndef MUTANT_VIEW_IS_NOT_INHERITED
     has_view[target] = has_view[target] || has_view[source];
 #endif
-#ifndef MUTANT_VIEW_INDEX_IS_NOT_RAISED
     last_index[target] =
         (last_index[source] > last_index[target] -> last_index[source] : last_index[target]);
-#endif
     forget_lookup();
     clear_list(moved);
     reshard = UNLOCKED
@@ -297,14 +299,7 @@ inline resolve_reshard() {
 
 /* All leaders lose their memory and their holds, and an undecided split is aborted. */
 inline take_over() {
-#ifdef MUTANT_SUCCESSOR_LOGS_UNHELD_OUTPUT
-    is_output_held = 0;
-#else
     end_job();
-#endif
-#ifdef MUTANT_SUCCESSOR_FORGETS_FROZEN_ENTRIES
-    frozen[0].entry[0] = 0;
-#endif
     if
     :: reshard == PREPARED -> count_moved_runs(-1)
     :: else
@@ -351,26 +346,6 @@ inline check_view(name) {
     assert(!is_view_open || found == view_expected_version[name])
 }
 
-/* Sets `found` if the shard has work left for an erasure, and `older` if it lists removed data. */
-inline examine_erasure(shard) {
-    found = found || !IS_FLUSHED(shard);
-    for (i : 1 .. list[shard].size) {
-#ifndef MUTANT_ERASURE_KEEPS_SHARED_RUN
-        found = found || list[shard].range[i - 1] != written_range[list[shard].id[i - 1]];
-#endif
-        for (n : 0 .. NAME_COUNT - 1) {
-            newer = stored[list[shard].id[i - 1]].entry[n];
-#ifdef MUTANT_ERASURE_IGNORES_OVERWRITES
-            found = found || newer == SHADOWS;
-#else
-            found = found || (newer & SHADOWS);
-#endif
-            older = older || (VERSION(newer) != 0 && VERSION(newer) != bound_version[n])
-        }
-    }
-    skip
-}
-
 inline collect_runs() {
     for (n : 1 .. MAX_RUN) {
         if
@@ -402,12 +377,6 @@ inline end_step() {
     check_view(0);
     check_view(1);
 #endif
-#ifdef SCENARIO_ERASURE
-    found = 0; older = 0;
-    examine_erasure(0);
-    examine_erasure(1);
-    assert(found || !older);
-#endif
     skip
 }
 
@@ -420,16 +389,15 @@ inline end_step() {
     STEP(reshard == UNLOCKED && bound_version[name] != 0, remove(name))
 
 #define SHARD_STEPS(shard) \
-    STEP(IS_EMPTY(frozen[shard]) && !IS_EMPTY(recent[shard]), freeze(shard)) \
-    STEP(CAN_START_JOB && !IS_EMPTY(frozen[shard]) && list[shard].size < MAX_LIST_SIZE, \
+    STEP(CAN_START_JOB && !IS_EMPTY(recent[shard]) && list[shard].size < MAX_LIST_SIZE, \
          start_flush(shard)) \
     STEP(CAN_START_JOB && list[shard].size > 0, start_compaction(shard, 0)) \
     STEP(CAN_START_JOB && list[shard].size > 1, start_compaction(shard, 1))
 
-#ifdef MUTANT_SPLIT_WITHOUT_FLUSH
-#define IS_SOURCE_READY true
+#ifdef MUTANT_VIEW_ENDS_BEFORE_ITS_SOURCE
+#define MAY_END_INHERITED_VIEW true
 #else
-#define IS_SOURCE_READY IS_FLUSHED(SOURCE)
+#define MAY_END_INHERITED_VIEW (!is_view_open)
 #endif
 
 active proctype run_steps() {
@@ -440,7 +408,7 @@ active proctype run_steps() {
     SHARD_STEPS(0)
     SHARD_STEPS(1)
     STEP(job != NO_JOB && reshard == UNLOCKED, log_run_edit())
-    STEP(reshard == UNLOCKED && reshard_count < MAX_RESHARD_COUNT && IS_SOURCE_READY &&
+    STEP(reshard == UNLOCKED && reshard_count < MAX_RESHARD_COUNT &&
          list[0].size + list[1].size <= MAX_LIST_SIZE, lock_shards())
     STEP(reshard == LOCKED, count_moved_runs(1); reshard = PREPARED)
     STEP(reshard == PREPARED, resolve_reshard())
@@ -455,7 +423,9 @@ active proctype run_steps() {
     STEP(has_reader, finish_reader())
 #endif
 #ifdef SCENARIO_VIEW
-    STEP(!is_view_open && reshard == UNLOCKED, open_view())
+    STEP(!has_view[0] && !has_view[1] && !is_view_open, open_view())
+    STEP(has_view[1] && MAY_END_INHERITED_VIEW, has_view[1] = 0)
+    STEP(is_view_open, is_view_open = 0)
 #endif
     od
 }
