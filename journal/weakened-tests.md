@@ -116,6 +116,7 @@ the verdicts on C++ tests, mutants and models rest on reading. "Follows the manu
 
 | Check | Verdict | Reason or change |
 |---|---|---|
+| `CreditWindowTest.StandingTransitDelayHalvesTheCredits` no longer expects a bypass | Not reviewed yet | The bypass after 500 ms was removed. `PathMonitorTest` and `PayloadPathTest` check its replacement. |
 | Retries of calls that 0.3 has committed: two tests and two scripts (7325b1a0) | Restored, with the code | They were deleted because format 4 fences older gateways, but the scripts stop the old node first. Both failed from 0.3.0 to 8005c5ba, one with a lost write, and pass with 42d58278. |
 | Retries of multipart calls of 0.2: one test and two scripts | **Weakened**, follows the manual | The test now starts with 0.4.0. From 0.2.0, all three retries get 400. |
 | The expected failures of lost last segments and of an unsafe store | Restored | Both bugs remain in part, but their tests had been replaced with those of the fixed cases. |

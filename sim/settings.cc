@@ -146,6 +146,9 @@ NodeTuning DrawTuning(RandomSource& random) {
   if (random.DrawSize(1, 4) <= 2) {  // The inline limit stays at its minimum.
     tuning.admission.target_delayed_fraction = -1;
   }
+  if (random.DrawBool(0.3)) {  // The simulated links have no queues.
+    tuning.admission.min_path_state = deed::LinkState::kCongested;
+  }
   VarySize(random, tuning.admission.leader_requests_per_round, 1, 4);
   VarySize(random, tuning.admission.initial_credit_count, 1, 8);
   VaryDuration(random, tuning.admission.interval, 1ms, 100ms);

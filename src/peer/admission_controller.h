@@ -12,9 +12,11 @@
 
 #include "attempt/pool_access.h"
 #include "deed/node.h"
+#include "flow/link_state.h"
 #include "peer/credit_policy.h"
 #include "peer/credit_window.h"
 #include "peer/demand_meter.h"
+#include "peer/path_monitor.h"
 #include "peer/request_scheduler.h"
 
 namespace deed {
@@ -60,7 +62,10 @@ class AdmissionController {
   void ObeyGrant(const pb::Grant& grant, CreditWindow& window);
 
   // `transit` is the time of a call without the time that its callee took.
-  void RecordTransit(Duration transit, size_t payload_bytes);
+  void RecordTransit(const std::string& address, Duration transit, size_t payload_bytes);
+
+  // Returns the state of the path to the leader at `address`, which is empty for this node.
+  LinkState GetPathState(const std::string& address) const;
 
   // --- The leader.
 
@@ -97,6 +102,7 @@ class AdmissionController {
   std::map<std::string, uint64_t> payload_bytes_;  // By namespace. No value is zero.
 
   DemandMeter demand_;
+  PathMonitor paths_;
 
   pb::Grant::Reason reason_ = pb::Grant::NONE;
   TimePoint reason_end_time_ = TimePoint::min();

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "flow/link_state.h"
 #include "runtime/runtime.h"
 
 namespace deed {
@@ -34,6 +35,8 @@ struct AdmissionTuning {
   Duration max_transit_delay = 500ms;
   // The target of the time for which a segment waits for a full link to the store.
   Duration target_log_delay = 1s;
+  // Every path to a leader counts as at least this loaded, so that payloads use packs.
+  LinkState min_path_state = LinkState::kSpare;
 };
 
 }  // namespace deed

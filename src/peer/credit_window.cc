@@ -60,7 +60,6 @@ void CreditWindow::LimitByTransitDelay(Duration transit_delay, uint64_t used_cou
   if (transit_delay_.RecordSample(transit_delay, now)) {
     grant.set_reason(pb::Grant::NETWORK);
     grant.set_credit_count(ComputeCreditCount(used_count, kMinCreditFactor));
-    congestion_end_time_ = now + kGrantLifetime;
   }
 }
 
@@ -89,9 +88,6 @@ void CreditWindow::RecordTimeout() {
 }
 
 bool CreditWindow::ExceedsInlineLimit(uint64_t payload_bytes) const {
-  if (runtime_.GetTime() < congestion_end_time_) {
-    return payload_bytes > tuning_.min_inline_limit_bytes;
-  }
   return payload_bytes > inline_limit_bytes_.value_or(payload_bytes) && !IsGrantExpired();
 }
 

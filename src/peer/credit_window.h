@@ -90,7 +90,6 @@ class CreditWindow {
   TimePoint backlog_end_time_ = TimePoint::min();  // Set from a timeout to the next success.
   std::optional<uint64_t> inline_limit_bytes_;
   StandingDelay transit_delay_{tuning_.max_transit_delay, tuning_.interval};
-  TimePoint congestion_end_time_ = TimePoint::min();
 };
 
 }  // namespace deed

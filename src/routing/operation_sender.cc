@@ -57,9 +57,11 @@ Task<Result<pb::Reply>> OperationSender::SendOnce(Submission& submission, TimePo
       case pb::Reply::WRONG_SHARD:
         runtime_.Count<"shard.redirections">();
         [[fallthrough]];
+      case pb::Reply::NO_RECEIPT:
+        co_return reply;
       case pb::Reply::OK:
       case pb::Reply::BELOW_HORIZON:
-      case pb::Reply::NO_RECEIPT:
+        ReleasePayload(submission);
         co_return reply;
       case pb::Reply::NEEDS_PACK:
         DEED_CO_RETURN_IF_ERROR(co_await ShrinkRequest(submission, deadline));
@@ -110,9 +112,11 @@ Task<Result<pb::Reply>> OperationSender::CallLeader(Submission& submission, Time
     DEED_CO_RETURN_IF_ERROR(co_await PinReferences(submission, deadline));
   }
   const ShardId home(submission.request.message.namespace_name());
-  while (own_log_.Find(home) == nullptr) {
-    const std::optional<Route> route = directory_.FindRoute(home);
-    if (!route) {
+  std::optional<Route> route;  // Unset if this node leads.
+  for (bool may_pack = !submission.request.payload.empty();;) {
+    const bool is_local = own_log_.Find(home) != nullptr;
+    route = is_local ? std::nullopt : directory_.FindRoute(home);
+    if (!is_local && !route) {
       const StageTimer<"operation.find_leader"> timer(runtime_);
       DEED_CO_RETURN_IF_ERROR(co_await WaitForSpaceIfUnloaded(
           runtime_, woken_shards_, directory_.bindings(), home, deadline));
@@ -121,36 +125,70 @@ Task<Result<pb::Reply>> OperationSender::CallLeader(Submission& submission, Time
       woken_shards_.RecordAdoption(own_log_.Find(home));
       continue;
     }
-    if (router_.ExceedsInlineLimit(submission.request) &&
-        (co_await PackPayload(submission, deadline)).ok()) {
+    const std::optional<PackQueue> queue =
+        std::exchange(may_pack, false) ? PlanPayload(submission, route) : std::nullopt;
+    if (!queue) {
+      break;
+    }
+    // The leader may change meanwhile. After a failure, the payload travels inline.
+    const Status status = co_await PackPayload(
+        submission,
+        packs_.StorePayload(*queue, *submission.payload_key, submission.request.payload, deadline));
+    if (status.ok()) {
       DEED_CO_RETURN_IF_ERROR(co_await PinReferences(submission, deadline));
-      continue;
+    } else if (runtime_.GetTime() >= deadline) {
+      co_return status;
     }
-    ++submission.try_count;
-    runtime_.Count<"node.operations_forwarded">();
-    const StageTimer<"operation.forward"> timer(runtime_);
-    Result<pb::Reply> reply = co_await router_.Forward(*route, submission.request, deadline);
-    if (!reply.ok() || reply->code() != pb::Reply::OK) {
-      submission.leader_store_error = peers_.GetStoreError(route->address);
-    }
-    co_return reply;
   }
   ++submission.try_count;
-  const auto serve = [&]() -> Task<Result<pb::Reply>> {
-    co_return co_await executor_.Serve(submission.request, deadline);
-  };
-  co_return co_await router_.ServeLocally(submission.request, std::ref(serve), deadline);
+  if (!route) {
+    const auto serve = [&]() -> Task<Result<pb::Reply>> {
+      co_return co_await executor_.Serve(submission.request, deadline);
+    };
+    co_return co_await router_.ServeLocally(submission.request, std::ref(serve), deadline);
+  }
+  runtime_.Count<"node.operations_forwarded">();
+  const StageTimer<"operation.forward"> timer(runtime_);
+  Result<pb::Reply> reply = co_await router_.Forward(*route, submission.request, deadline);
+  if (!reply.ok() || reply->code() != pb::Reply::OK) {
+    submission.leader_store_error = peers_.GetStoreError(route->address);
+  }
+  co_return reply;
 }
 
-// Changes nothing if the upload fails.
-Task<Status> OperationSender::PackPayload(Submission& submission, TimePoint deadline,
-                                          bool is_required) {
+// Returns nullopt if the payload travels inline. Otherwise `submission.payload_key` is set.
+std::optional<PackQueue> OperationSender::PlanPayload(Submission& submission,
+                                                      const std::optional<Route>& route) {
+  const pb::Operation& operation = submission.request.message.execute();
+  const Cord& payload = submission.request.payload;
+  const std::optional<PackQueue> queue =
+      SelectPackQueue(operation, payload.size(), router_.GetLeaderPath(route, submission.request));
+  if (!queue && !packs_.HasOperation(operation.operation_id())) {
+    return std::nullopt;
+  }
+  submission.payload_key = PackWriter::PayloadKey::Create(operation, payload);
+  if (packs_.HasPayload(*submission.payload_key)) {
+    return PackQueue::kForeground;  // An earlier try has queued it already.
+  }
+  if (queue && !packs_.CanAcceptPayload(payload.size())) {
+    runtime_.Count<"node.payloads_kept_inline">();
+    return std::nullopt;
+  }
+  return queue;
+}
+
+void OperationSender::ReleasePayload(const Submission& submission) {
+  if (submission.payload_key) {
+    packs_.ReleasePayload(*submission.payload_key);
+  }
+}
+
+// Replaces the payload by its location in the pack of `upload`. Changes nothing if that fails.
+Task<Status> OperationSender::PackPayload(Submission& submission,
+                                          Task<Result<PackWriter::Location>> upload) {
   const StageTimer<"operation.pack"> timer(runtime_);
   Cord& payload = submission.request.payload;
-  const ShardId shard(submission.request.message.namespace_name());
-  DEED_CO_ASSIGN_OR_RETURN(const PackWriter::Location location,
-                           co_await (is_required ? packs_.StorePayloadAlone(payload, deadline)
-                                                 : packs_.StorePayload(shard, payload, deadline)));
+  DEED_CO_ASSIGN_OR_RETURN(const PackWriter::Location location, co_await upload);
   runtime_.Count<"node.payloads_packed">();
   auto& mutations = *submission.request.message.mutable_execute()->mutable_mutations();
   submission.packed.emplace(location.pack, std::exchange(payload, {}), mutations);
@@ -174,7 +212,8 @@ Task<Status> OperationSender::ShrinkRequest(Submission& submission, TimePoint de
       StatusCode::kMisconfigured,
       "the leader's store limits the size of a body, and the operation's manifests exceed it");
   if (!submission.request.payload.empty()) {
-    status = co_await PackPayload(submission, deadline, /*is_required=*/true);
+    status = co_await PackPayload(submission,
+                                  packs_.StorePayloadAlone(submission.request.payload, deadline));
     if (GetStoreErrorKind(status) != StoreErrorKind::kBodyTooLarge) {
       co_return status;
     }
@@ -216,6 +255,7 @@ Task<Status> OperationSender::PinReferences(Submission& submission, TimePoint de
     operation.clear_pin();
     submission.holds.pop_back();
     submission.packed.reset();
+    ReleasePayload(submission);
     co_return Status(StatusCode::kUnavailable, status.message());
   }
   DiscardContent(submission);

@@ -24,6 +24,7 @@ struct Submission {
   PeerRequest request;
   std::vector<Hold*> holds;
   std::optional<PackedPayload> packed;
+  std::optional<PackWriter::PayloadKey> payload_key;  // Set once it may be in a shared pack.
   int try_count = 0;
   std::string leader_store_error;
   Status content_error;  // Why the store cannot hold the content.
@@ -51,7 +52,9 @@ class OperationSender {
 
  private:
   Task<Result<pb::Reply>> CallLeader(Submission& submission, TimePoint deadline);
-  Task<Status> PackPayload(Submission& submission, TimePoint deadline, bool is_required = false);
+  std::optional<PackQueue> PlanPayload(Submission& submission, const std::optional<Route>& route);
+  Task<Status> PackPayload(Submission& submission, Task<Result<PackWriter::Location>> upload);
+  void ReleasePayload(const Submission& submission);
   Task<Status> ShrinkRequest(Submission& submission, TimePoint deadline);
   static void DiscardContent(Submission& submission);
   Task<Status> PinReferences(Submission& submission, TimePoint deadline);

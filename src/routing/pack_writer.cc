@@ -1,85 +1,145 @@
 #include "routing/pack_writer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "attempt/store_controller.h"
 #include "base/errors.h"
 #include "runtime/combinators.h"
+#include "runtime/hash.h"
 
 namespace deed {
 namespace {
 
 constexpr Duration kPackTimeout = 2s;
+// After a failed pack. The next one delays its payloads by kPackTimeout if it fails too.
+constexpr Duration kPackSuspension = 10s;
+// An erasure waits for a held pack, so it must stay short.
+constexpr Duration kPackReusePeriod = 10s;
 constexpr size_t kMaxSharedPackBytes = size_t{8} << 20;
-// A shard's packs are the median write latency divided by this apart.
-constexpr int kPacksPerWrite = 2;
 
 Status MakeTimeoutError() { return {StatusCode::kUnavailable, "the pack is not stored yet"}; }
 
+Duration GetPackInterval(PackQueue queue, Duration write_latency) {
+  return std::min(queue == PackQueue::kForeground ? write_latency / 2 : write_latency,
+                  kPackTimeout / 4);
+}
+
 }  // namespace
 
-Task<Result<PackWriter::Location>> PackWriter::StorePayload(ShardId shard, Cord payload,
-                                                            TimePoint deadline) {
-  const size_t max_bytes = std::min(
-      kMaxSharedPackBytes, pool_.controller->GetRejectedBodyBytes().value_or(SIZE_MAX) / 2);
-  ShardState& state = shards_[shard];
-  if (state.open_pack == nullptr || state.open_pack->payload.size() + payload.size() > max_bytes) {
-    state.open_pack = std::make_shared<Pack>();
-    tasks_.Spawn(WritePack(shard, state.open_pack, state.next_close_time));
-  } else {
-    pool_.runtime.Count<"node.payloads_sharing_packs">();
+PackWriter::PayloadKey PackWriter::PayloadKey::Create(const pb::Operation& operation,
+                                                      const Cord& payload) {
+  return {operation.operation_id(), operation.content_digest(), payload.size(),
+          ComputeCrc32c(payload)};
+}
+
+bool PackWriter::CanAcceptPayload(size_t size_bytes) const {
+  return unproven_bytes_ + size_bytes <= kMaxUnprovenBytes &&
+         !pool_.controller->writes().IsLimited() && !pool_.controller->reads().IsLimited() &&
+         runtime_.GetTime() >= suspension_end_time_;
+}
+
+bool PackWriter::HasOperation(const std::string& operation_id) const {
+  if (entries_.empty()) {
+    return false;
   }
-  const PackPointer pack = state.open_pack;
-  const uint64_t offset = pack->payload.size();
-  pack->payload.Append(std::move(payload));
-  if (!co_await pack->result.Wait(deadline) || pack->result.Get() == nullptr) {
+  const auto entry = entries_.lower_bound({.operation_id = operation_id});
+  return entry != entries_.end() && entry->first.operation_id == operation_id;
+}
+
+Task<Result<PackWriter::Location>> PackWriter::StorePayload(PackQueue queue, PayloadKey key,
+                                                            Cord payload, TimePoint deadline) {
+  const bool is_retry = HasPayload(key);
+  runtime_.Count<"node.packed_payloads_reused">(is_retry ? 1 : 0);
+  const Entry entry = is_retry ? entries_.at(key) : AppendPayload(queue, key, std::move(payload));
+  if (!co_await entry.pack->result.Wait(deadline) || entry.pack->result.Get() == nullptr) {
     co_return MakeTimeoutError();
   }
-  co_return Location{pack->result.Get(), offset, pack->payload.size()};
+  co_return Location{entry.pack->result.Get(), entry.offset, entry.pack->size_bytes};
 }
 
 Task<Result<PackWriter::Location>> PackWriter::StorePayloadAlone(Cord payload, TimePoint deadline) {
   std::optional<Result<HeldObject>> stored =
-      co_await RunWithDeadline(pool_.runtime, uploader_.StorePack({.payload = payload}), deadline);
+      co_await RunWithDeadline(runtime_, uploader_.StorePack({.payload = payload}), deadline);
   DEED_CO_RETURN_IF_ERROR(stored ? stored->status() : MakeTimeoutError());
   co_return Location{std::make_shared<HeldObject>(**std::move(stored)), 0, payload.size()};
 }
 
-Task<> PackWriter::WritePack(ShardId shard, PackPointer pack, TimePoint close_time) {
-  Runtime& runtime = pool_.runtime;
-  const TimePoint deadline = runtime.GetTime() + kPackTimeout;
-  co_await SleepUntil(std::min(close_time, deadline));
+PackWriter::Entry PackWriter::AppendPayload(PackQueue queue, const PayloadKey& key, Cord payload) {
+  DEED_CHECK(payload.size() == key.size_bytes);
+  const size_t max_bytes = std::min(
+      kMaxSharedPackBytes, pool_.controller->GetRejectedBodyBytes().value_or(SIZE_MAX) / 2);
+  PackPointer& open_pack = queues_[std::to_underlying(queue)].open_pack;
+  if (open_pack == nullptr || open_pack->size_bytes + payload.size() > max_bytes) {
+    open_pack = std::make_shared<Pack>();
+  }
+  Entry entry{open_pack, open_pack->size_bytes};
+  entries_.emplace(key, entry);
+  unproven_bytes_ += payload.size();
+  open_pack->size_bytes += payload.size();
+  open_pack->payload.Append(std::move(payload));
+  open_pack->keys.push_back(key);
+  if (open_pack->keys.size() == 1) {
+    tasks_.Spawn(RunPack(queue, open_pack));
+  } else {
+    runtime_.Count<"node.payloads_sharing_packs">();
+  }
+  runtime_.Count<"node.background_payloads">(queue == PackQueue::kBackground ? 1 : 0);
+  return entry;
+}
+
+Task<> PackWriter::RunPack(PackQueue queue, PackPointer pack) {
+  Queue& state = queues_[std::to_underlying(queue)];
+  const TimePoint deadline = runtime_.GetTime() + kPackTimeout;
+  co_await SleepUntil(std::max(state.next_close_time, runtime_.GetTime()));
   Result<Permit> permit = co_await pool_.controller->writes().Acquire(Priority::kData, deadline);
-  const TimePoint next_close_time =
-      runtime.GetTime() + pool_.control_writes.latency.median() / kPacksPerWrite;
-  ShardState& state = shards_[shard];
-  state.next_close_time = next_close_time;
+  state.next_close_time =
+      runtime_.GetTime() + GetPackInterval(queue, pool_.control_writes.latency.median());
   if (state.open_pack == pack) {
     state.open_pack = nullptr;
   }
-  std::optional<Result<HeldObject>> stored;
+  std::shared_ptr<HeldObject> object;
   if (permit.ok()) {
-    TaskScope scope(runtime);
-    const Future<Result<HeldObject>> upload =
-        SpawnFuture(scope, uploader_.StorePack({.payload = pack->payload}, *std::move(permit)));
-    // After the timeout, the payloads go to the leader. A full link would only carry them twice.
-    TimePoint end_time = deadline;
-    while (!co_await upload.Wait(end_time) && pool_.controller->IsBandwidthScarce()) {
-      end_time += kPackTimeout;
-    }
-    if (upload.IsReady()) {
-      stored = std::move(upload.Get());
+    object = co_await UploadPack(std::exchange(pack->payload, {}), *std::move(permit), deadline);
+  }
+  DEED_CHECK(unproven_bytes_ >= pack->size_bytes);
+  unproven_bytes_ -= pack->size_bytes;
+  const bool is_stored = object != nullptr;
+  pack->result.Set(std::move(object));
+
+  // The hold ends with the last entry or operation that uses the pack.
+  const std::vector<PayloadKey> keys = std::move(pack->keys);
+  const std::weak_ptr<Pack> weak_pack = std::exchange(pack, nullptr);
+  if (is_stored) {
+    co_await Sleep(runtime_, kPackReusePeriod);
+  } else {
+    runtime_.Count<"node.failed_packs">();
+    suspension_end_time_ = runtime_.GetTime() + kPackSuspension;
+  }
+  for (const PayloadKey& key : keys) {
+    if (const auto entry = entries_.find(key);
+        entry != entries_.end() && entry->second.pack == weak_pack.lock()) {
+      entries_.erase(entry);
     }
   }
-  pack->result.Set(stored && stored->ok() ? std::make_shared<HeldObject>(**std::move(stored))
-                                          : nullptr);
-  pack = nullptr;  // The hold ends with the last operation that uses the pack.
-  co_await SleepUntil(next_close_time);
-  if (const auto entry = shards_.find(shard); entry != shards_.end() &&
-                                              entry->second.open_pack == nullptr &&
-                                              entry->second.next_close_time <= next_close_time) {
-    shards_.erase(entry);
+}
+
+// Returns null after a failure.
+Task<std::shared_ptr<HeldObject>> PackWriter::UploadPack(Cord payload, Permit permit,
+                                                         TimePoint deadline) {
+  const auto progress = std::make_shared<BodyProgress>();
+  TaskScope scope(runtime_);
+  const Future<Result<HeldObject>> upload =
+      SpawnFuture(scope, uploader_.StorePack({.payload = std::move(payload), .progress = progress},
+                                             std::move(permit)));
+  // After the timeout, the payloads go to the leader. A slow link would only carry them twice.
+  while (!co_await upload.Wait(deadline) &&
+         progress->GetProgressTime() + kPackTimeout > runtime_.GetTime()) {
+    deadline = progress->GetProgressTime() + kPackTimeout;
   }
+  co_return upload.IsReady() && upload.Get().ok()
+      ? std::make_shared<HeldObject>(*std::move(upload.Get()))
+      : nullptr;
 }
 
 }  // namespace deed

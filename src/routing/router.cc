@@ -98,7 +98,7 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
   if (reply.ok() && reply->has_grant() && route.term >= window->term()) {
     const Duration transit = now - send_time - reply->service_time_us() * Duration(1us);
     runtime_.RecordStage<"peer.transit">(transit);
-    admission_.RecordTransit(transit, request.payload.size());
+    admission_.RecordTransit(route.address, transit, request.payload.size());
     if (request.payload.size() >= kMinTransitSampleBytes) {
       window->LimitByTransitDelay(transit, request.message.used_credit_count(),
                                   *reply->mutable_grant());
@@ -145,14 +145,13 @@ Task<Result<pb::Reply>> Router::ServeLocally(PeerRequest& request, Try serve, Ti
   co_return reply;
 }
 
-bool Router::ExceedsInlineLimit(const PeerRequest& request) {
-  const std::shared_ptr<CreditWindow> window = admission_.GetWindow(GetFlow(request));
-  // No credit bounds the packs, and an operation that times out in the queue uploads its pack
-  // again.
-  if (window->waiter_count() > 0 && peers_.IsNetworkCongested()) {
-    return false;
+LeaderPath Router::GetLeaderPath(const std::optional<Route>& route, const PeerRequest& request) {
+  if (!route) {
+    return {.state = admission_.GetPathState(""), .is_local = true};
   }
-  return window->ExceedsInlineLimit(request.payload.size());
+  return {.state = admission_.GetPathState(route->address),
+          .exceeds_inline_limit =
+              admission_.GetWindow(GetFlow(request))->ExceedsInlineLimit(request.payload.size())};
 }
 
 }  // namespace deed

@@ -7,6 +7,7 @@
 #include "peer/admission_controller.h"
 #include "peer/peer_client.h"
 #include "placement/leader_directory.h"
+#include "routing/payload_policy.h"
 #include "runtime/backoff.h"
 
 namespace deed {
@@ -32,8 +33,8 @@ class Router {
   // Runs `serve` for an operation that this node leads, once it has a credit.
   Task<Result<pb::Reply>> ServeLocally(PeerRequest& request, Try serve, TimePoint deadline);
 
-  // Returns true if the payload of an operation should bypass its leader.
-  bool ExceedsInlineLimit(const PeerRequest& request);
+  // Describes the path of an operation to its leader. `route` is unset if this node leads.
+  LeaderPath GetLeaderPath(const std::optional<Route>& route, const PeerRequest& request);
 
  private:
   Runtime& runtime_;

@@ -166,16 +166,13 @@ TEST_F(CreditWindowTest, UnusedCreditPassesToTheNextWaiter) {
   EXPECT_EQ(drain_count, 1);
 }
 
-TEST_F(CreditWindowTest, StandingTransitDelayHalvesTheCreditsAndSendsPayloadsToPacks) {
+TEST_F(CreditWindowTest, StandingTransitDelayHalvesTheCredits) {
   pb::Grant grant = CreateGrant(201, pb::Grant::NONE);
   window->LimitByTransitDelay(1s, 100, grant);
   EXPECT_EQ(grant.reason(), pb::Grant::NONE);
   scheduler.RunFor(200ms);
   window->LimitByTransitDelay(1s, 100, grant);
   EXPECT_EQ(grant.credit_count(), 51);
-  EXPECT_TRUE(window->ExceedsInlineLimit(100'000));
-  scheduler.RunFor(3s);
-  EXPECT_FALSE(window->ExceedsInlineLimit(100'000));
 }
 
 class ClientAdmissionTest : public ::testing::Test {

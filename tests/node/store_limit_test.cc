@@ -92,9 +92,12 @@ TEST_F(StoreLimitTest, ConcurrentPayloadsShareAPack) {
   PackWriter packs(peer.pool(), peer.core().GetReferenceSource());
   const std::vector<std::string> contents = CreateContents(20, 20'000);
   const auto store = [&](size_t index) -> Task<Status> {
+    const Cord payload(contents[index]);
     DEED_CO_ASSIGN_OR_RETURN(
         const PackWriter::Location location,
-        co_await packs.StorePayload(ShardId("shared"), Cord(contents[index]), kNoDeadline));
+        co_await packs.StorePayload(PackQueue::kForeground,
+                                    PackWriter::PayloadKey::Create({}, payload), payload,
+                                    kNoDeadline));
     const Cord body = cluster.server().objects().Get(location.pack->id.ToKey())->body;
     EXPECT_TRUE(body.Subcord(location.offset, contents[index].size()) == contents[index]);
     co_return Status();
