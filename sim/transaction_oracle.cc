@@ -68,6 +68,9 @@ struct MutationModel {
                           {.attributes = put.attributes});
   }
 
+  // EngineOracle checks the mutations of properties, and no client of this oracle sends one.
+  Refusal operator()(const auto& /*mutation*/) { return pb::Receipt::ABORTED; }
+
   Refusal operator()(const Require& require) {
     return CheckPresent(require.namespace_name, require);
   }

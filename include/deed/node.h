@@ -124,12 +124,9 @@ class Node {
 
   // Returns a plain id. Prefer the aligned ids of the overloads; see OperationId::AlignWith.
   virtual OperationId CreateOperationId() = 0;
-  OperationId CreateOperationId(std::string_view home_namespace, std::string_view shard_key) {
-    return CreateOperationId().AlignWith(home_namespace, shard_key);
-  }
-  OperationId CreateOperationId(const std::vector<Mutation>& mutations) {
-    return AlignOperationId(CreateOperationId(), mutations);
-  }
+  // These apply the delimiter of the home's shard keys.
+  OperationId CreateOperationId(std::string_view home_namespace, std::string_view first_name);
+  OperationId CreateOperationId(const std::vector<Mutation>& mutations);
 
   // `timeout` bounds each wait of the writer for buffer space.
   virtual std::unique_ptr<PartWriter> CreatePartWriter(
@@ -169,7 +166,13 @@ class Node {
   virtual void ReadChangesAsync(ChangeRequest request, Callback<ChangePage> callback) = 0;
   Result<ChangePage> ReadChanges(ChangeRequest request);
 
-  // Lists every namespace that was ever written, including those that are now empty.
+  // Linearizable. kNotFound proves that the namespace has no properties, or is deleted.
+  virtual void GetPropertiesAsync(std::string namespace_name, std::chrono::milliseconds timeout,
+                                  Callback<VersionedProperties> callback) = 0;
+  Result<VersionedProperties> GetProperties(std::string namespace_name,
+                                            std::chrono::milliseconds timeout = kDefaultTimeout);
+
+  // Lists every namespace that was ever written and is not deleted, including the empty ones.
   virtual void ListNamespacesAsync(ListOptions options, std::chrono::milliseconds timeout,
                                    Callback<NamespacePage> callback) = 0;
   Result<NamespacePage> ListNamespaces(ListOptions options = {},
@@ -241,6 +244,10 @@ class Node {
   virtual void GetCollectorStatusAsync(std::chrono::milliseconds timeout,
                                        Callback<CollectorStatus> callback) = 0;
   Result<CollectorStatus> GetCollectorStatus(std::chrono::milliseconds timeout = kDefaultTimeout);
+
+ private:
+  // Returns nothing unless the node knows that the namespace has been split.
+  virtual std::string FindShardKeyDelimiter(std::string_view namespace_name) = 0;
 };
 
 // Checks that the store enforces create-if-absent and overwrite-if-version-matches, also when

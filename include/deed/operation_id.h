@@ -26,7 +26,7 @@ struct OperationId {
                             std::optional<uint64_t> min_try_time_ms = std::nullopt);
 
   // Returns an aligned id with the timestamp and 42 random bits of this plain one. It is valid only
-  // for an operation whose home is `home_namespace`. `shard_key` is the first part name that the
+  // for an operation whose home is `home_namespace`. `shard_key` is that of the first name that the
   // operation has there. Another value costs one more store write in a split namespace.
   [[nodiscard]] OperationId AlignWith(std::string_view home_namespace,
                                       std::string_view shard_key) const;

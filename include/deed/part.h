@@ -30,6 +30,9 @@ struct PartInfo {
   uint64_t commit_time_ms = 0;  // The leader's wall clock; informational.
   // Set only by a listing or a feed call with `include_attributes`. A Part has its own field.
   std::optional<Attributes> attributes = {};
+  // Unique within the namespace, with gaps. It rises in commit order within each shard key.
+  uint64_t sequence = 0;
+  uint64_t ttl_ms = 0;  // See Put::ttl.
 };
 
 struct FileInfo {
@@ -80,6 +83,7 @@ struct ListOptions {
   std::string revision = {};
   // For parts only. Sets PartInfo::attributes. A page then also ends at kMaxPageAttributeBytes.
   bool include_attributes = false;
+  bool include_deleted = false;  // For namespaces only. See DeleteNamespace.
   // For parts only. See PartRequest::min_revision. Excludes `revision` and `page_token`.
   std::string min_revision = {};
 };

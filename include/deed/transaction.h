@@ -13,6 +13,7 @@
 #include "deed/options.h"
 #include "deed/part.h"
 #include "deed/part_writer.h"
+#include "deed/properties.h"
 
 namespace deed {
 
@@ -28,6 +29,10 @@ struct Put {
   Attributes attributes = {};
   // For create-if-absent: a present name causes no refusal, and keeps its part.
   bool ignore_existing = false;
+  bool is_empty = false;  // Binds a part without files. `upload` must be null.
+  // If positive, a server removes the part after this time, at most kMaxTtlMs. To renew it, put it
+  // again with `if_version`. A copy of the part has the same TTL, from its own commit.
+  std::chrono::milliseconds ttl = {};
 };
 
 struct Remove {
@@ -110,7 +115,32 @@ struct Snapshot {
   std::string to_namespace;
 };
 
-using Mutation = std::variant<Put, Remove, Rename, Clone, Drop, Snapshot, Require, Concatenate>;
+// Replaces all properties: create-if-absent, unless `if_version` or `overwrite` is set. It also
+// creates a deleted namespace again. Outcome::parts gets their version, under an empty name.
+struct SetProperties {
+  std::string namespace_name;
+  NamespaceProperties properties;
+  std::optional<std::string> if_version = {};
+  bool overwrite = false;
+};
+
+// Changes nothing, but refuses the transaction unless the namespace has properties, and those have
+// `if_version`. A shard that another mutation uses checks this without a further request.
+struct RequireProperties {
+  std::string namespace_name;
+  std::optional<std::string> if_version = {};
+};
+
+// A Drop of all parts that also removes the properties, and hides the name from listings. Until a
+// SetProperties or a restore, a mutation that binds a name there is refused with kNotFound.
+struct DeleteNamespace {
+  std::string namespace_name;
+  std::optional<std::string> if_version = {};  // Of the properties.
+  bool is_permanent = false;
+};
+
+using Mutation = std::variant<Put, Remove, Rename, Clone, Drop, Snapshot, Require, Concatenate,
+                              SetProperties, RequireProperties, DeleteNamespace>;
 
 // The mutations apply in order, all or none.
 struct Transaction {
@@ -128,8 +158,9 @@ struct Transaction {
 // Returns the namespace that keeps the operation's receipt: the least one that it mutates.
 std::string GetHomeNamespace(const std::vector<Mutation>& mutations);
 
-// OperationId::AlignWith for the home of `mutations`, and their first name there.
-OperationId AlignOperationId(const OperationId& plain_id, const std::vector<Mutation>& mutations);
+// OperationId::AlignWith for the home of `mutations`, and the shard key of their first name there.
+OperationId AlignOperationId(const OperationId& plain_id, const std::vector<Mutation>& mutations,
+                             std::string_view shard_key_delimiter = {});
 
 enum class OutcomeKind {
   kCommitted,   // Durable, and proven to be this operation's.
@@ -151,6 +182,8 @@ enum class Reason {
   kOverloaded,
   kBelowHorizon,  // The operation id is older than the receipts that the namespace keeps.
   kStoreError,    // The store denies access or holds an unreadable object; see the message.
+  // A further reason of kRefused: the shard key's delimiter cannot change in a split namespace.
+  kDelimiterInUse,
 };
 
 // Return snake_case names, such as "committed" and "already_exists".
@@ -161,6 +194,7 @@ struct BoundName {
   std::string namespace_name;
   std::string name;
   std::string version;
+  uint64_t sequence = 0;  // See PartInfo::sequence.
 };
 
 // Identifies the stored object that proves an outcome.
@@ -175,9 +209,9 @@ struct [[nodiscard]] Outcome {
   // For kUnresolved: a namespace in which to wait or abort. Otherwise the home. Unless the id is
   // aligned, it is empty for kAborted, and for a wait or an abort after the receipt has expired.
   std::string home_namespace;
-  // For kCommitted: the names bound by each Put, Rename, Clone and Concatenate, in order. If
-  // `evidence` is unset, the receipt has expired, and these are the operation's remaining parts in
-  // its home, by name.
+  // For kCommitted: the names bound by each Put, Rename, Clone, Concatenate and SetProperties, in
+  // order. If `evidence` is unset, the receipt has expired, and these are the operation's remaining
+  // parts in its home, by name.
   std::vector<BoundName> parts;
   Reason reason = Reason::kNone;
   std::string message;
@@ -186,6 +220,8 @@ struct [[nodiscard]] Outcome {
   uint64_t horizon_ms = 0;
   // For a refusal that one mutation caused: its index in the transaction.
   std::optional<size_t> mutation_index = {};
+  // That of the home, if the node knows it to be split. Later ids should be aligned with it.
+  std::string shard_key_delimiter = {};
   // For kCommitted. Opaque. A read of the home namespace with this `min_revision` sees the commit.
   std::string revision = {};
 };

@@ -9,6 +9,7 @@
 
 #include "deed/operation_id.h"
 #include "deed/options.h"
+#include "deed/properties.h"
 
 namespace deed {
 
@@ -38,6 +39,8 @@ struct View {
   // The leader's wall clock; informational.
   uint64_t renewal_time_ms = 0;
   uint64_t opening_time_ms = 0;
+  // Those of the namespace at `revision`. Only Node::OpenView sets them.
+  std::optional<VersionedProperties> properties = {};
 };
 
 // A drop that RestoreRequest::before can undo.

@@ -20,6 +20,16 @@ bool ExecuteWithoutClaim(SimNode& node, Submission& submission, const Upload& up
          reply->receipt().refusal() == pb::Receipt::NONE;
 }
 
+// Returns true if a majority has counted it.
+bool CountNextRound(const std::vector<SimNode*>& nodes, const ClaimWitness& chain) {
+  const auto count_round = [&](SimNode* node) {
+    return std::ranges::count(chain.witness_addresses(), node->address()) > 0 &&
+           node->core().components().claim_witness.ServeRound(chain.next_round()).code() ==
+               pb::Reply::OK;
+  };
+  return 2 * std::ranges::count_if(nodes, count_round) > std::ssize(chain.witness_addresses());
+}
+
 }  // namespace
 
 bool CommitWithForgottenClaim(const std::vector<SimNode*>& nodes, const Put& put,
@@ -37,18 +47,13 @@ bool CommitWithForgottenClaim(const std::vector<SimNode*>& nodes, const Put& put
   for (SimNode* node : nodes) {
     NodeComponents& leader = node->core().components();
     const ShardLeaderPointer shard = leader.own_log.Find(id_shard);
-    const auto witness =
-        std::ranges::find(nodes, leader.claim_witness.witness_address(), &SimNode::address);
-    if (shard == nullptr || witness == nodes.end() ||
-        request.namespace_name() == id_shard.namespace_name() ||
+    if (shard == nullptr || request.namespace_name() == id_shard.namespace_name() ||
         !shard->claim_lease().NeedsWitness(id.GetTimestampMs()) ||
         !shard->claim_lease().Covers(id.GetTimestampMs(),
                                      leader.own_log.GetSession()->writer().effective_position())) {
       continue;
     }
-    const pb::Reply round =
-        (*witness)->core().components().claim_witness.ServeRound(leader.claim_witness.next_round());
-    return round.code() == pb::Reply::OK &&
+    return CountNextRound(nodes, leader.claim_witness) &&
            ExecuteWithoutClaim(*nodes.front(), submission, put.upload);
   }
   return false;

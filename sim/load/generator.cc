@@ -61,7 +61,7 @@ Task<> Generator::FillTables() {
         client_.Commit({.mutations = {Drop{kExtraTablePrefix + std::to_string(table_index), "",
                                            /*is_permanent=*/true}}})));
   }
-  if (workload_.guarded_insert_fraction > 0) {
+  if (workload_.guarded_insert_fraction > 0 || workload_.uses_properties != 0) {
     for (const bench::TableIndex table : topology_.GetWrittenTables(workload_)) {
       calls_.Spawn(WriteSchema({table, topology_.GetFirstWriter(table)}));
     }

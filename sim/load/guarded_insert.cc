@@ -10,13 +10,16 @@ namespace deed::sim::load {
 Task<Outcome> Generator::InsertGuarded(Operation operation, const GeneratedPart& part) {
   const std::string& table = part.id.namespace_name;
   operation.mutations.emplace_back(Put{table, part.marker_name, marker_payload_.upload});
-  operation.mutations.emplace_back(Require{table, std::string(bench::kSchemaName)});
+  operation.mutations.emplace_back();
   operation.payload_bytes += marker_payload_.size;
   Schema& schema = schemas_.at(part.target.table);
   std::string& known_version =
       schema.versions_by_caller.try_emplace(operation.caller, schema.version).first->second;
   while (true) {
-    std::get<Require>(operation.mutations.back()).if_version = known_version;
+    operation.mutations.back() =
+        workload_.uses_properties != 0
+            ? Mutation(RequireProperties{table, known_version})
+            : Require{table, std::string(bench::kSchemaName), known_version};
     Outcome outcome = co_await client_.Commit(operation);
     if (outcome.reason != Reason::kVersionMismatch || runtime_.GetTime() >= end_time_) {
       co_return outcome;
@@ -30,8 +33,14 @@ Task<> Generator::WriteSchema(bench::Target target) {
   const Put put{topology_.GetNamespace(target.table), std::string(bench::kSchemaName),
                 payloads_.GetSharedPayload(bench::kSchemaBytes).upload,
                 schema.version.empty() ? std::nullopt : std::optional(schema.version)};
-  const Outcome outcome =
-      co_await client_.Commit({.caller = std::to_underlying(target.node), .mutations = {put}});
+  const SetProperties set{
+      put.namespace_name,
+      {.attributes = {{put.name, std::string(bench::kSchemaBytes, 's')}},
+       .shard_key_delimiter = std::string(bench::GetPartitionDelimiter(workload_))},
+      put.if_version};
+  const Outcome outcome = co_await client_.Commit(
+      {.caller = std::to_underlying(target.node),
+       .mutations = {workload_.uses_properties != 0 ? Mutation(set) : put}});
   if (outcome.kind == OutcomeKind::kCommitted) {
     schema.version = outcome.parts.at(0).version;
   }

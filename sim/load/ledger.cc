@@ -17,8 +17,19 @@ void VisitRemovedNames(const std::vector<Mutation>& mutations, Visitor visit) {
       visit(rename->namespace_name, rename->name);
     } else if (const auto* put = std::get_if<Put>(&mutation); put != nullptr && put->if_version) {
       visit(put->namespace_name, put->name);
+    } else if (const auto* set = std::get_if<SetProperties>(&mutation)) {
+      visit(set->namespace_name, "");
     }
   }
+}
+
+// The properties have the empty name, as in an outcome.
+std::optional<Require> FindRequirement(const Mutation& mutation) {
+  if (const auto* require = std::get_if<RequireProperties>(&mutation)) {
+    return Require{require->namespace_name, "", require->if_version};
+  }
+  const auto* require = std::get_if<Require>(&mutation);
+  return require == nullptr ? std::nullopt : std::optional(*require);
 }
 
 }  // namespace
@@ -31,8 +42,8 @@ void Ledger::RecordStart(const std::vector<Mutation>& mutations) {
 
 bool Ledger::RequiresReplacedVersion(const std::vector<Mutation>& mutations) {
   return std::ranges::any_of(mutations, [this](const Mutation& mutation) {
-    const auto* require = std::get_if<Require>(&mutation);
-    return require != nullptr &&
+    const std::optional<Require> require = FindRequirement(mutation);
+    return require &&
            require->if_version != tables_[require->namespace_name][require->name].version;
   });
 }
@@ -44,9 +55,8 @@ bool Ledger::IsRefusalPossible(const std::vector<Mutation>& mutations, Reason re
   }
   return RequiresReplacedVersion(mutations) ||
          std::ranges::any_of(mutations, [this](const Mutation& mutation) {
-           const auto* require = std::get_if<Require>(&mutation);
-           return require != nullptr &&
-                  tables_[require->namespace_name][require->name].is_uncertain;
+           const std::optional<Require> require = FindRequirement(mutation);
+           return require && tables_[require->namespace_name][require->name].is_uncertain;
          });
 }
 
@@ -100,6 +110,7 @@ void Ledger::CheckResolve(const BoundName& part, const std::optional<std::string
 
 void Ledger::CheckListing(const std::string& table, const std::vector<PartInfo>& parts) {
   Table unlisted = tables_[table];
+  unlisted.erase("");
   for (const PartInfo& part : parts) {
     const Entry& entry = unlisted[part.name];
     if (entry.version.empty() ? !entry.is_uncertain : entry.version != part.version) {

@@ -155,6 +155,13 @@ Result<Json> DecodeListNamespacesReply(const HttpResponse& response, const ListO
                       [&](const Json& body) { return IsPage(body, "namespaces", options); });
 }
 
+Result<Json> DecodePropertiesReply(const HttpResponse& response,
+                                   const std::string& namespace_name) {
+  return DecodeResult(response, [&](const Json& body) {
+    return GetString(body, "namespace") == namespace_name && body.contains("attributes");
+  });
+}
+
 Result<Json> DecodeStatusReply(const HttpResponse& response) {
   return DecodeResult(response, [](const Json& body) { return body.contains("server_id"); });
 }

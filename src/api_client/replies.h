@@ -32,6 +32,7 @@ Result<Json> DecodeListPartsReply(const HttpResponse& response, const ListOption
 Result<Json> DecodeResolvePartsReply(const HttpResponse& response, const ResolveRequest& request);
 Result<Json> DecodeChangesReply(const HttpResponse& response, const ChangeRequest& request);
 Result<Json> DecodeListNamespacesReply(const HttpResponse& response, const ListOptions& options);
+Result<Json> DecodePropertiesReply(const HttpResponse& response, const std::string& namespace_name);
 Result<Json> DecodeStatusReply(const HttpResponse& response);
 Result<Json> DecodeFleetReply(const HttpResponse& response);
 

@@ -56,6 +56,9 @@ HttpRequestHead CreateListRequest(const std::string& path, const ListOptions& op
   if (!options.min_revision.empty()) {
     AddParameter("min_revision", options.min_revision, head);
   }
+  if (options.include_deleted) {
+    AddParameter("include_deleted", "true", head);
+  }
   if (options.include_attributes) {
     AddParameter("include_attributes", "true", head);
   }
@@ -159,6 +162,10 @@ HttpRequestHead CreateChangesRequest(const ChangeRequest& request) {
     AddParameter("include_attributes", "true", head);
   }
   return head;
+}
+
+HttpRequestHead CreatePropertiesRequest(std::string_view namespace_name) {
+  return {"GET", FormatPath(namespace_name, "properties"), {}};
 }
 
 HttpRequestHead CreateListNamespacesRequest(const ListOptions& options) {

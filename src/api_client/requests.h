@@ -29,6 +29,7 @@ HttpRequestHead CreateListPartsRequest(std::string_view namespace_name, const Li
 HttpRequestHead CreateResolvePartsRequest(const ResolveRequest& request);
 std::string EncodeResolvePartsBody(const ResolveRequest& request);
 HttpRequestHead CreateChangesRequest(const ChangeRequest& request);
+HttpRequestHead CreatePropertiesRequest(std::string_view namespace_name);
 HttpRequestHead CreateListNamespacesRequest(const ListOptions& options);
 
 HttpRequestHead CreateOpenViewRequest(const OpenViewRequest& view);

@@ -10,6 +10,7 @@
 #include "base/names.h"
 #include "copy/part_uploader.h"
 #include "migration/import_record.h"
+#include "node/deleted_namespaces.h"
 #include "runtime/hash.h"
 #include "service/restore_record.h"
 
@@ -59,7 +60,7 @@ Drop CreateOwnPartsDrop(std::string namespace_name) {
 // The records of restores name revisions of their own pool, so they never apply in a backup.
 bool IsUserNamespace(std::string_view namespace_name) {
   return !IsBackupNamespace(namespace_name) && !IsMarkerNamespace(namespace_name) &&
-         namespace_name != kRestoreNamespace;
+         namespace_name != kRestoreNamespace && namespace_name != kDeletionNamespace;
 }
 
 std::string GetAssemblyNamespace(std::string_view namespace_name) {

@@ -90,6 +90,13 @@ class NamespacePlanner {
         plan_.stored_digest,
         co_await VisitStoredParts(destination, namespace_name, add_stored_part));
     plan_.stored_part_count = stored_parts_.size();
+    DEED_CO_ASSIGN_OR_RETURN(const auto stored,
+                             co_await destination.FindProperties(namespace_name));
+    const auto get_values = [](const VersionedProperties& versioned) {
+      return versioned.properties;
+    };
+    plan_.stored_properties = stored.transform(get_values);
+    plan_.properties = view_.properties.transform(get_values);
     DEED_CO_ASSIGN_OR_RETURN(
         record_, co_await destination.ReadFileOrEmpty(kBackupNamespace,
                                                       kRecordPrefix + namespace_name, kRecordPath));

@@ -29,7 +29,10 @@ struct KeptPart {
 
 // The difference between a view of the source and its namespace in the destination.
 struct NamespacePlan {
-  bool has_changes() const { return !added_parts.empty() || !removed_parts.empty(); }
+  bool has_changes() const {
+    return !added_parts.empty() || !removed_parts.empty() || changes_properties();
+  }
+  bool changes_properties() const { return properties != stored_properties; }
 
   std::string namespace_name;
   // The namespace is one of kMarkerNamespaces. Only the names of its parts have a meaning, so they
@@ -41,6 +44,8 @@ struct NamespacePlan {
   uint64_t size_bytes = 0;  // Of all parts of the view.
   uint64_t stored_part_count = 0;
   Sha256Digest stored_digest = {};  // Of the names and versions in the destination.
+  std::optional<NamespaceProperties> properties = {};  // Of the view.
+  std::optional<NamespaceProperties> stored_properties = {};
 };
 
 // Returns a plan for each view. Fails with kPreconditionFailed if one of these namespaces of the

@@ -115,14 +115,36 @@ Task<Result<Batch>> AssembleState(const Destination& destination, const Namespac
   co_return swap;
 }
 
+// A namespace loses its properties by its deletion, and gets new ones before it gets new parts.
+void AddPropertyChange(const NamespacePlan& plan, Batch& batch) {
+  const auto insert = [&](size_t index, Mutation mutation) {
+    batch.stored_bytes += CountStoredBytes(mutation);
+    batch.mutations.insert(batch.mutations.begin() + static_cast<ptrdiff_t>(index),
+                           std::move(mutation));
+  };
+  if (plan.properties || !plan.added_parts.empty() || !plan.kept_parts.empty()) {
+    insert(0, SetProperties{.namespace_name = plan.namespace_name,
+                            .properties = plan.properties.value_or(NamespaceProperties()),
+                            .overwrite = true});
+    return;
+  }
+  insert(batch.mutations.size(), CreateOwnPartsDrop(plan.namespace_name));
+  insert(batch.mutations.size(), DeleteNamespace{plan.namespace_name});
+}
+
 Task<Result<Batch>> PrepareSwitch(const Destination& destination, const NamespacePlan& plan,
                                   const SwitchLimits& limits) {
-  if (std::vector<Batch> changes = CreateChanges(plan, plan.namespace_name, limits);
-      changes.size() == 1) {
-    changes.front().plans = {&plan};
-    co_return std::move(changes.front());
+  std::vector<Batch> changes = CreateChanges(plan, plan.namespace_name, limits);
+  Batch batch{.plans = {&plan}};
+  if (changes.size() > 1) {
+    DEED_CO_ASSIGN_OR_RETURN(batch, co_await AssembleState(destination, plan, limits));
+  } else if (!changes.empty()) {
+    batch.Append(std::move(changes.front()));
   }
-  co_return co_await AssembleState(destination, plan, limits);
+  if (plan.changes_properties()) {
+    AddPropertyChange(plan, batch);
+  }
+  co_return batch;
 }
 
 // Returns the transactions of the whole update.

@@ -107,8 +107,11 @@ class StagingRun {
     DEED_CO_RETURN_IF_ERROR(
         co_await source_.StreamPart(part, {uploader.GetConsumer(), pipeline_.GetByteCounter()}));
     // Only the transaction refers to the upload, so its memory is freed with the commit.
-    std::vector<Mutation> mutations = {
-        Put{kBackupNamespace, name, nullptr, {}, /*overwrite=*/true, part.attributes}};
+    std::vector<Mutation> mutations = {Put{.namespace_name = kBackupNamespace,
+                                           .name = name,
+                                           .overwrite = true,
+                                           .attributes = part.attributes,
+                                           .ttl = std::chrono::milliseconds(part.info.ttl_ms)}};
     DEED_CO_ASSIGN_OR_RETURN(std::get<Put>(mutations.front()).upload, co_await uploader.Finish());
     DEED_CO_ASSIGN_OR_RETURN(const std::string version,
                              GetBoundVersion(co_await pool_.TryCommit(std::move(mutations))));

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "server/property_json.h"
 #include "server/transaction_json.h"
 
 namespace deed {
@@ -45,6 +46,15 @@ Json EncodeMutation(const Mutation& mutation) {
             {"prefix", EncodeOptionalText(drop->prefix)},
             {"permanent", drop->is_permanent},
             {"if_owner_prefix", EncodeOptionalText(drop->if_owner_prefix)}};
+  }
+  if (const auto* set = std::get_if<SetProperties>(&mutation)) {
+    Json json = {
+        {"type", "set_properties"}, {"namespace", set->namespace_name}, {"overwrite", true}};
+    json.update(EncodePropertyFields(set->properties));
+    return json;
+  }
+  if (const auto* deletion = std::get_if<DeleteNamespace>(&mutation)) {
+    return {{"type", "delete_namespace"}, {"namespace", deletion->namespace_name}};
   }
   const auto& snapshot = std::get<Snapshot>(mutation);
   return {{"type", "snapshot"},

@@ -7,19 +7,21 @@
 #include <vector>
 
 #include "backup/destination.h"
+#include "deed/limits.h"
 #include "server/json.h"
 
 namespace deed {
 
-// Of the mutations of one stored transaction. The rest of the decoder's limit is for its envelope
-// and its guard.
-inline constexpr size_t kMaxStoredMutationBytes = kMaxJsonBytes - (size_t{128} << 10);
+// Of the mutations of one stored transaction. The rest of the decoder's limit is for its envelope,
+// its guard and one change of properties, whose bytes JSON may expand ninefold.
+inline constexpr size_t kMaxStoredMutationBytes =
+    kMaxJsonBytes - (size_t{128} << 10) - 9 * kMaxPropertyBytes;
 
 // Returns the share of `mutation` in that limit.
 size_t CountStoredBytes(const Mutation& mutation);
 
 // Stores `mutations` as the input of `deed transaction`, and appends the removal of that copy to
-// them. They may only remove, clone, drop and snapshot.
+// them. They may only remove, clone, drop, snapshot, set properties and delete namespaces.
 Task<Status> StorePendingSwitch(const Destination& destination, size_t index,
                                 std::vector<Mutation>& mutations);
 

@@ -19,4 +19,7 @@ Status ValidateFilePath(std::string_view path);
 // Returns `text` in double quotes, escaped and shortened for an error message or a log line.
 std::string QuoteText(std::string_view text);
 
+// Returns true for a namespace that deedstore itself writes, such as that of a backup's state.
+inline bool IsInternalNamespace(std::string_view name) { return name.starts_with(".deed-"); }
+
 }  // namespace deed

@@ -38,6 +38,8 @@ std::string_view GetReasonName(Reason reason) {
       return "below_horizon";
     case Reason::kStoreError:
       return "store_error";
+    case Reason::kDelimiterInUse:
+      return "delimiter_in_use";
   }
   return "unknown";
 }

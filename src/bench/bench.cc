@@ -262,13 +262,14 @@ Result<BenchResult> RunBench(const BenchOptions& options,
   }
   DEED_ASSIGN_OR_RETURN(const Schedule schedule, CreateSchedule(options));
   Recorder recorder(options.history_file);
-  const RunPlan plan{.nodes = nodes,
-                     .client = {std::move(server_ids), schedule, options.request_timeout, recorder,
-                                shard, options.workload.aligned_id_fraction},
-                     .topology = std::move(topology),
-                     .generator = generator,
-                     .max_verified_part_count = options.max_verified_part_count,
-                     .verify_timeout = options.verify_timeout};
+  const RunPlan plan{
+      .nodes = nodes,
+      .client = {std::move(server_ids), schedule, options.request_timeout, recorder, shard,
+                 options.workload.aligned_id_fraction, GetPartitionDelimiter(options.workload)},
+      .topology = std::move(topology),
+      .generator = generator,
+      .max_verified_part_count = options.max_verified_part_count,
+      .verify_timeout = options.verify_timeout};
   BenchResult result{.namespace_prefix = namespace_prefix,
                      .node_count = options.node_urls.size(),
                      .thread_count = generator.thread_count,

@@ -4,7 +4,9 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "base/name_hash.h"
 #include "base/names.h"
+#include "bench/workload.h"
 #include "history/enum_names.h"
 #include "net/url.h"
 #include "runtime/backoff.h"
@@ -24,8 +26,18 @@ constexpr int kTriesPerNode = 3;
 // Lets the node's own timeout answer first.
 constexpr Duration kResponseSlack = 1s;
 
+bool IsOnProperties(const Mutation& mutation) {
+  return mutation.namespace_name.ends_with(history::kPropertyNamespaceSuffix);
+}
+
+std::string GetTableName(const Mutation& mutation) {
+  return mutation.namespace_name.substr(
+      0, mutation.namespace_name.find(history::kPropertyNamespaceSuffix));
+}
+
 bool IsPublish(const Operation& operation) {
-  return operation.mutations.size() == 1 && operation.mutations[0].type == MutationType::kPut;
+  return operation.mutations.size() == 1 && operation.mutations[0].type == MutationType::kPut &&
+         !IsOnProperties(operation.mutations[0]);
 }
 
 // A drop or a snapshot refers to no part, so the other fields are empty.
@@ -45,10 +57,25 @@ Json EncodeMutation(const Mutation& mutation) {
   return json;
 }
 
-Cord EncodeTransaction(const Operation& operation, const std::vector<std::string>& upload_ids) {
+Json EncodePropertyMutation(const Mutation& mutation, std::string_view delimiter) {
+  if (mutation.type == MutationType::kRequire) {
+    return {{"type", "require_properties"},
+            {"namespace", GetTableName(mutation)},
+            {"if_version", mutation.if_version.value_or("")}};
+  }
+  return {{"type", "set_properties"},
+          {"namespace", GetTableName(mutation)},
+          {"attributes", {{kSchemaName, std::string(kSchemaBytes, 's')}}},
+          {"shard_key_delimiter", delimiter},
+          {"overwrite", mutation.is_overwrite}};
+}
+
+Cord EncodeTransaction(const Operation& operation, const std::vector<std::string>& upload_ids,
+                       std::string_view delimiter) {
   Json mutations = Json::array();
   for (const Mutation& mutation : operation.mutations) {
-    mutations.push_back(EncodeMutation(mutation));
+    mutations.push_back(IsOnProperties(mutation) ? EncodePropertyMutation(mutation, delimiter)
+                                                 : EncodeMutation(mutation));
   }
   for (size_t index = 0; index < upload_ids.size(); ++index) {
     mutations[index]["upload_id"] = upload_ids[index];
@@ -75,7 +102,7 @@ std::string GetHome(const Operation& operation) {
   std::vector<std::string> namespaces;
   for (const Mutation& mutation : operation.mutations) {
     if (mutation.type != MutationType::kClone && mutation.type != MutationType::kSnapshot) {
-      namespaces.push_back(mutation.namespace_name);
+      namespaces.push_back(GetTableName(mutation));
     }
     if (!mutation.to_namespace.empty()) {
       namespaces.push_back(mutation.to_namespace);
@@ -85,11 +112,11 @@ std::string GetHome(const Operation& operation) {
 }
 
 // The first mutation of every generated operation is in its home namespace.
-OperationId AlignId(const OperationId& id, const Operation& operation) {
+OperationId AlignId(const OperationId& id, const Operation& operation, std::string_view delimiter) {
   const std::string home = GetHome(operation);
   const Mutation& first = operation.mutations.front();
   const bool is_source_in_home = first.type != MutationType::kClone && first.namespace_name == home;
-  return id.AlignWith(home, is_source_in_home ? first.name : first.to_name);
+  return id.AlignWith(home, GetShardKey(is_source_in_home ? first.name : first.to_name, delimiter));
 }
 
 // Returns false unless `response` is one of the three outcomes of this operation.
@@ -141,7 +168,7 @@ Task<OperationResult> Client::Execute(Operation operation) {
   PendingOperation pending{.operation = std::move(operation),
                            .id = OperationId::Create(loop_.GetWallTimeMs(), id_bytes)};
   if (id_random_.DrawBoolIfEnabled(context_.aligned_id_fraction)) {
-    pending.id = AlignId(pending.id, pending.operation);
+    pending.id = AlignId(pending.id, pending.operation, context_.shard_key_delimiter);
   }
   Backoff backoff(loop_, 20ms, 1s);
   TryKind kind = TryKind::kSubmit;
@@ -204,8 +231,9 @@ Task<> Client::RunTry(PendingOperation& pending, TryKind kind) {
     if (IsPublish(operation)) {
       head = CreatePublishHead(operation.mutations[0]);
     }
-    body = IsPublish(operation) ? operation.archives[0]
-                                : EncodeTransaction(operation, pending.upload_ids);
+    body = IsPublish(operation)
+               ? operation.archives[0]
+               : EncodeTransaction(operation, pending.upload_ids, context_.shard_key_delimiter);
     head.headers.emplace_back("Idempotency-Key", pending.id.ToString());
   } else {
     head.method = kind == TryKind::kWait ? "GET" : "DELETE";
@@ -224,7 +252,11 @@ Task<> Client::RunTry(PendingOperation& pending, TryKind kind) {
     statistics_.Count(call.reason == "aborted" ? Counter::kAborted : Counter::kRefused);
   }
   pending.result = {call.outcome, call.reason, call.versions};
-  Record(std::move(call));
+  // Several processes share the properties of a table, so no history has all their changes.
+  if (GetNamePrefix().empty() || std::erase_if(call.mutations, IsOnProperties) == 0 ||
+      !call.mutations.empty()) {
+    Record(std::move(call));
+  }
 }
 
 Task<Result<HttpResponse>> Client::Send(NodeIndex node, HttpRequestHead head, Cord body) {

@@ -40,6 +40,7 @@ struct ClientContext {
   Recorder& recorder;
   Shard shard;
   double aligned_id_fraction = 0;
+  std::string_view shard_key_delimiter = {};  // Of every table.
 };
 
 // Use it on the thread of its loop.
@@ -53,6 +54,9 @@ class Client {
   // The reads make at most `max_try_count` tries, and return nullopt or false if all of them fail.
   Task<std::optional<history::Resolve>> Resolve(NodeIndex node, std::string namespace_name,
                                                 std::string name, int max_try_count);
+  // Returns an empty version if the namespace has no properties.
+  Task<std::optional<std::string>> GetPropertyVersion(NodeIndex node, std::string namespace_name,
+                                                      int max_try_count);
   // Lists the names of this process's shard.
   Task<std::optional<history::Listing>> List(NodeIndex node, std::string namespace_name,
                                              std::string start_after, size_t limit,

@@ -96,6 +96,20 @@ Task<std::optional<history::Resolve>> Client::Resolve(NodeIndex node, std::strin
   co_return resolve;
 }
 
+Task<std::optional<std::string>> Client::GetPropertyVersion(NodeIndex node,
+                                                            std::string namespace_name,
+                                                            int max_try_count) {
+  const std::optional<Answer> answer =
+      co_await Get(node, GetNamespacePath(namespace_name) + "/properties", max_try_count);
+  if (!answer) {
+    co_return std::nullopt;
+  }
+  if (answer->response.status != 200 && answer->response.status != 404) {
+    ReportError(MakeResponseError(answer->response).message());
+  }
+  co_return GetString(ParseBody(answer->response), "version");
+}
+
 Task<std::optional<history::Listing>> Client::List(NodeIndex node, std::string namespace_name,
                                                    std::string start_after, size_t limit,
                                                    int max_try_count) {

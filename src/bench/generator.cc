@@ -107,6 +107,9 @@ Task<> Generator::PublishNewPart(TimePoint scheduled_start) {
                           static_cast<double>(options_.thread_count);
   const bool is_large = random_.DrawBool(workload_.large_part_fraction);
   const std::string partition = DrawPartitionPrefix(workload_, random_);
+  if (workload_.uses_properties != 0) {  // The delimiter must be set before the table is split.
+    co_await GetSchemaVersion(topology_.GetTarget(position), "");
+  }
   std::optional<Part> part = co_await PublishAndMeasure(
       {.target = topology_.GetTarget(position),
        .name = CreateName("all", partition),

@@ -80,6 +80,9 @@ class Generator {
   Task<std::string> LoadSchemaVersion(Target target);
   Task<> ChangeSchema(TimePoint scheduled_start);
   Part CreateSchema(Target target);
+  history::Mutation CreateSchemaMutation(history::MutationType type, const Part& schema);
+  Task<Operation> CreateSchemaPut(Part& schema);
+  Task<std::optional<std::string>> ReadSchemaVersion(const Part& schema);
 
   // part_removal.cc: merges and expiry.
   void QueueForMerge(Part part);

@@ -16,7 +16,8 @@ Task<bool> Generator::InsertGuarded(Operation operation, Part& part) {
   Operation marker_put = co_await CreatePut(marker);
   operation.archives.push_back(std::move(marker_put.archives[0]));
   operation.mutations.push_back(std::move(marker_put.mutations[0]));
-  operation.mutations.push_back(CreateMutation(MutationType::kRequire, CreateSchema(part.target)));
+  operation.mutations.push_back(
+      CreateSchemaMutation(MutationType::kRequire, CreateSchema(part.target)));
   OperationResult result;
   std::string schema_version;
   do {
@@ -53,12 +54,10 @@ Task<std::string> Generator::GetSchemaVersion(Target target, std::string stale_v
 Task<std::string> Generator::LoadSchemaVersion(Target target) {
   Part schema = CreateSchema(target);
   while (schema.version.empty() && loop_.GetTime() < client_.GetSchedule().settle_end) {
-    const std::optional<history::Resolve> resolve = co_await client_.Resolve(
-        target.node, topology_.GetNamespace(target.table), schema.name, kLoadReadTryCount);
-    if (resolve && resolve->part) {
-      schema.version = resolve->part->version;
-    } else if (resolve) {
-      co_await Commit(co_await CreatePut(schema), schema, Latency::kOtherMutation);
+    const std::optional<std::string> version = co_await ReadSchemaVersion(schema);
+    schema.version = version.value_or("");
+    if (version && version->empty()) {
+      co_await Commit(co_await CreateSchemaPut(schema), schema, Latency::kOtherMutation);
     }
   }
   co_return schema.version;
@@ -67,9 +66,36 @@ Task<std::string> Generator::LoadSchemaVersion(Target target) {
 // The inserts learn of the change only from their refusals, as those of other servers would.
 Task<> Generator::ChangeSchema(TimePoint /*scheduled_start*/) {
   Part schema = CreateSchema(topology_.GetTarget(random_.DrawFraction()));
-  Operation operation = co_await CreatePut(schema);
+  Operation operation = co_await CreateSchemaPut(schema);
   operation.mutations[0].is_overwrite = true;
   co_await Commit(std::move(operation), schema, Latency::kOtherMutation);
+}
+
+// Returns an empty version if the schema is absent, and nullopt after an error.
+Task<std::optional<std::string>> Generator::ReadSchemaVersion(const Part& schema) {
+  const std::string table = topology_.GetNamespace(schema.target.table);
+  if (workload_.uses_properties != 0) {
+    co_return co_await client_.GetPropertyVersion(schema.target.node, table, kLoadReadTryCount);
+  }
+  const std::optional<history::Resolve> resolve =
+      co_await client_.Resolve(schema.target.node, table, schema.name, kLoadReadTryCount);
+  co_return resolve ? std::optional(resolve->part ? resolve->part->version : "") : std::nullopt;
+}
+
+history::Mutation Generator::CreateSchemaMutation(MutationType type, const Part& schema) {
+  history::Mutation mutation = CreateMutation(type, schema);
+  if (workload_.uses_properties != 0) {
+    mutation.namespace_name += history::kPropertyNamespaceSuffix;
+  }
+  return mutation;
+}
+
+Task<Operation> Generator::CreateSchemaPut(Part& schema) {
+  if (workload_.uses_properties == 0) {
+    co_return co_await CreatePut(schema);
+  }
+  co_return Operation{.node = schema.target.node,
+                      .mutations = {CreateSchemaMutation(MutationType::kPut, schema)}};
 }
 
 Generator::Part Generator::CreateSchema(Target target) {

@@ -27,6 +27,7 @@ constexpr auto kFields = std::to_array<Field>({
     {"max_writers_per_table", &Workload::max_writers_per_table, 1, 1000},
     {"shared_table_fraction", &Workload::shared_table_fraction, 0, 1},
     {"partitions_per_table", &Workload::partitions_per_table, 0, 1e6},
+    {"uses_properties", &Workload::uses_properties, 0, 1},
     {"files_per_part", &Workload::files_per_part, 1, 10'000},
     {"part_median_bytes", &Workload::part_median_bytes, 1, kMaxPartBytes},
     {"part_p99_bytes", &Workload::part_p99_bytes, 1, kMaxPartBytes},

@@ -21,6 +21,8 @@ struct Workload {
   uint64_t max_writers_per_table = 4;
   double shared_table_fraction = 0.1;
   uint64_t partitions_per_table = 0;  // 0 leaves the tables unpartitioned.
+  // 1 stores the schema in the table's properties, and makes the partition the shard key.
+  uint64_t uses_properties = 0;
 
   uint64_t files_per_part = 10;
   uint64_t part_median_bytes = 10 << 10;
@@ -58,6 +60,10 @@ struct Workload {
 inline constexpr std::string_view kSchemaName = "schema";
 inline constexpr uint64_t kSchemaBytes = 1024;
 inline constexpr uint64_t kMarkerBytes = 32;
+
+inline std::string_view GetPartitionDelimiter(const Workload& workload) {
+  return workload.uses_properties == 0 ? "" : "/";
+}
 
 // Returns the start of all names in a random partition, or nothing for an unpartitioned table.
 inline std::string DrawPartitionPrefix(const Workload& workload, Random& random) {

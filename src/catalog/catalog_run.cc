@@ -60,7 +60,7 @@ bool IsInHashRange(const pb::CatalogRun& run, std::string_view name) {
   if (!inheritance.is_narrowed()) {
     return true;
   }
-  const uint32_t hash = HashName(name);
+  const uint32_t hash = HashShardKey(name, inheritance.shard_key_delimiter());
   return inheritance.first_hash() <= hash && hash <= inheritance.last_hash();
 }
 
@@ -125,6 +125,11 @@ void CatalogRunBuilder::AddToTotals(const SerializedPart& part) {
     run_.set_max_operation_id(std::string(fields.operation_id));
   }
   operation_hashes_.push_back(HashFilterKey(fields.operation_id));
+  if (const uint64_t time_ms = fields.GetExpiryTimeMs();
+      fields.ttl_ms > 0 && !IsInternalName(fields.name) &&
+      (!run_.has_min_expiry_time_ms() || time_ms < run_.min_expiry_time_ms())) {
+    run_.set_min_expiry_time_ms(time_ms);
+  }
   run_.set_part_count(run_.part_count() + 1);
   run_.set_content_bytes(run_.content_bytes() + fields.content.size);
   run_.set_max_bound_index(std::max(run_.max_bound_index(), fields.GetBoundIndex()));

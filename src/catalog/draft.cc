@@ -6,6 +6,7 @@
 #include "catalog/drop_history.h"
 #include "catalog/internal_parts.h"
 #include "catalog/part_cursor.h"
+#include "catalog/properties.h"
 #include "catalog/purge_plan.h"
 #include "format/shard_name.h"
 
@@ -120,6 +121,10 @@ void Draft::MoveChangesTo(std::vector<Change>& changes, uint64_t time_ms, int ma
       part_bytes += entry.current->bytes().size();
       changes.back().added.push_back(std::move(entry.current));
     }
+  }
+  if (properties_ != view_.properties) {  // Last, so that the view of a drop gets the old ones.
+    changes.emplace_back(CreateChange(time_ms)).header.set_is_relocation(true);
+    ReplaceProperties(view_.parts, *properties_, changes.back());
   }
 }
 

@@ -10,6 +10,7 @@
 
 #include "catalog/part_table.h"
 #include "format/change.h"
+#include "format/shards.pb.h"
 
 namespace deed {
 
@@ -23,6 +24,8 @@ struct NamespaceView {
   uint32_t shard_number = 0;
   uint64_t reserved_index = 0;       // New versions are above it too.
   bool violates_drop_fence = false;  // That of the operation (S101).
+  std::shared_ptr<const pb::Properties> properties = nullptr;
+  bool is_split = false;
 };
 
 // A namespace with the mutations of one transaction laid over it.
@@ -54,6 +57,16 @@ class Draft {
   void AddUndo(const std::string& operation_id, const std::string& prefix);
   const PartTable& table() const { return view_.parts; }
 
+  // They have no version if the namespace has never had any.
+  const pb::Properties& properties() const {
+    return properties_ == nullptr ? pb::Properties::default_instance() : *properties_;
+  }
+  void SetProperties(pb::Properties properties) {
+    properties_ = std::make_shared<pb::Properties>(std::move(properties));
+    MarkWritten();
+  }
+  bool is_split() const { return view_.is_split; }
+
   // Returns a change of this term that has no effect yet.
   Change CreateChange(uint64_t time_ms) const;
 
@@ -77,6 +90,7 @@ class Draft {
   BlockSet& blocks_;
   uint64_t last_index_;
   bool is_changed_ = false;
+  std::shared_ptr<const pb::Properties> properties_ = view_.properties;
   std::optional<std::string> dropped_prefix_;
   std::vector<uint64_t> dropped_prefix_digests_;
   std::shared_ptr<pb::Undo> undo_;

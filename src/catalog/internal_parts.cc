@@ -39,6 +39,7 @@ bool IsValidIntent(const pb::Intent& intent) {
          intent.version_count() <= kMaxVersionCount &&
          std::max(intent.min_index(), intent.min_root_index()) <= kMaxIndex &&
          intent.first_version().index() > 0 &&
+         intent.has_properties() == intent.properties().has_version() &&
          std::ranges::none_of(intent.removed().names(), IsInternalName) &&
          std::ranges::none_of(intent.removed().prefixes(), IsInternalName);
 }
@@ -70,6 +71,9 @@ Status ValidateControlPart(const SerializedPart& part) {
   if (name == kMapPartName) {
     pb::ShardMap map;
     is_valid = TryParse(part, map) && IsValidMap(map);
+  } else if (name == kPropertiesPartName) {
+    pb::Properties properties;
+    is_valid = TryParse(part, properties) && properties.has_version();
   } else if (name == kCutPartName) {
     pb::PublishedCut cut;
     is_valid = TryParse(part, cut);

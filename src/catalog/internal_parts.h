@@ -1,7 +1,7 @@
-// Parts that hold a shard's map, intents, staged parts, decisions, published cut, claim lease,
-// former runs, views and retained parts. Their names start with NUL, so no caller can name them.
-// Logs, checkpoints, the collector and the repacker treat them like any other part. Only changes
-// with `is_relocation` add or remove them, so they have no history.
+// Parts that hold a shard's properties, map, intents, staged parts, decisions, published cut, claim
+// lease, former runs, views and retained parts. Their names start with NUL, so no caller can name
+// them. Logs, checkpoints, the collector and the repacker treat them like any other part. Only
+// changes with `is_relocation` add or remove them, so they have no history.
 #pragma once
 
 #include <google/protobuf/message_lite.h>
@@ -16,6 +16,7 @@
 
 namespace deed {
 
+inline constexpr std::string_view kPropertiesPartName{"\0a", 2};
 inline constexpr std::string_view kMapPartName{"\0m", 2};
 inline constexpr std::string_view kCutPartName{"\0c", 2};
 inline constexpr std::string_view kClaimLeasePartName{"\0l", 2};

@@ -31,6 +31,7 @@ void CopyWithoutLocations(const PartFields& part, bool includes_attributes, pb::
   copy.set_owner(std::string(part.owner));
   copy.set_operation_id(std::string(part.operation_id));
   copy.set_commit_time_ms(part.commit_time_ms);
+  copy.set_ttl_ms(part.ttl_ms);
   copy.mutable_content()->set_manifest_id(std::string(part.content.manifest_id));
   copy.mutable_content()->set_size(part.content.size);
 }

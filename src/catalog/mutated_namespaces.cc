@@ -7,7 +7,15 @@ bool IsCopy(const pb::Mutation& mutation) {
 }
 
 bool IsDrop(const pb::Mutation& mutation) {
-  return mutation.type() == pb::Mutation::DROP || mutation.type() == pb::Mutation::CONDITIONAL_DROP;
+  return mutation.type() == pb::Mutation::DROP ||
+         mutation.type() == pb::Mutation::CONDITIONAL_DROP ||
+         mutation.type() == pb::Mutation::DELETE_NAMESPACE;
+}
+
+bool UsesProperties(const pb::Mutation& mutation) {
+  return mutation.type() == pb::Mutation::SET_PROPERTIES ||
+         mutation.type() == pb::Mutation::REQUIRE_PROPERTIES ||
+         mutation.type() == pb::Mutation::DELETE_NAMESPACE;
 }
 
 std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation) {

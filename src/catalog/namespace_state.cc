@@ -104,6 +104,7 @@ void NamespaceState::AdoptParts(NamespaceState base, const std::set<std::string>
   }
   parts_ = std::move(base.parts_);
   operation_index_ = std::move(base.operation_index_);
+  expiry_index_ = std::move(base.expiry_index_);
 }
 
 NamespaceSnapshot NamespaceState::TakeSnapshot() const {
@@ -140,6 +141,16 @@ NamespaceSnapshot NamespaceState::TakeSummary() const {
       std::ranges::subrange(parts().begin(), parts().lower_bound(kRetainedPrefix)));
   summary.parts.assign(internal_parts.begin(), internal_parts.end());
   return summary;
+}
+
+uint64_t NamespaceState::GetMinExpiryTimeMs() const {
+  const ExpiryIndex::Entries& entries = expiry_index_.entries();
+  uint64_t time_ms = entries.empty() ? UINT64_MAX : entries.begin()->first;
+  for (const CatalogRunPointer& run : parts_.runs().GetRuns()) {
+    time_ms =
+        run->has_min_expiry_time_ms() ? std::min(time_ms, run->min_expiry_time_ms()) : time_ms;
+  }
+  return time_ms;
 }
 
 size_t NamespaceState::EstimateEncodedBytes() const {
@@ -183,6 +194,7 @@ Status NamespaceState::BindPart(PartPointer part) {
   DEED_RETURN_IF_ERROR(parts_.Insert(std::move(part)));
   if (!IsInternalName(bound.name())) {  // S14: a staged part proves no commit.
     operation_index_.Add(bound);
+    expiry_index_.Add(bound);
   }
   return {};
 }
@@ -191,6 +203,7 @@ PartPointer NamespaceState::UnbindPart(std::string_view name) {
   PartPointer part = parts_.Extract(name);
   if (part != nullptr && !IsInternalName(name)) {
     operation_index_.Remove(*part);
+    expiry_index_.Remove(*part);
   }
   return part;
 }
@@ -282,6 +295,7 @@ Status NamespaceState::ApplyHeader(const pb::Change& header, const pb::Slot& slo
         parts_.ApplyEdit(header.catalog_edit(), [this](const SerializedPart& part) {
           if (!IsInternalName(part.name())) {
             operation_index_.Remove(part);
+            expiry_index_.Remove(part);
           }
         }));
   }

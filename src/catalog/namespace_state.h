@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "catalog/change_index.h"
+#include "catalog/expiry_index.h"
 #include "catalog/lineage.h"
 #include "catalog/operation_index.h"
 #include "catalog/part_table.h"
@@ -80,6 +81,9 @@ class NamespaceState {
   // See ReceiptTable::CompleteSlot.
   void CompleteSlot(const pb::Slot& slot) { receipts_.CompleteSlot(slot); }
 
+  // Returns a lower bound of the expiry times of the parts, or UINT64_MAX if none has a TTL.
+  uint64_t GetMinExpiryTimeMs() const;
+
   // Returns about the size of the encoded snapshot.
   size_t EstimateEncodedBytes() const;
 
@@ -123,6 +127,7 @@ class NamespaceState {
   const Timeline& timeline() const { return timeline_; }
   const PartnerTable& partners() const { return partners_; }
 
+  const ExpiryIndex& expiry_index() const { return expiry_index_; }  // Of the resident parts.
   const ReceiptTable& receipts() const { return receipts_; }
   const pb::Horizon& horizon() const { return horizon_; }
   uint64_t last_index() const { return last_index_; }
@@ -141,6 +146,7 @@ class NamespaceState {
 
   PartTable parts_;
   OperationIndex operation_index_;
+  ExpiryIndex expiry_index_;
   ReceiptTable receipts_;
   RemovalIndex replaced_versions_;
   Lineage lineage_;

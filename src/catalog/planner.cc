@@ -11,6 +11,7 @@
 #include "catalog/draft.h"
 #include "catalog/drop_history.h"
 #include "catalog/manifest.h"
+#include "catalog/properties.h"
 #include "catalog/purge_plan.h"
 #include "catalog/refusal.h"
 #include "catalog/used_names.h"
@@ -126,6 +127,14 @@ class Planner {
 
   MaybeRefusal ApplyMutation(int index) {
     const pb::Mutation& mutation = operation_.mutations(index);
+    if (UsesProperties(mutation)) {
+      return ApplyPropertyMutation(mutation, index);
+    }
+    if (const std::string& target = mutation.target_namespace(); !target.empty()) {
+      if (MaybeRefusal refusal = CheckNotDeleted(target, drafts_.at(target))) {
+        return refusal;
+      }
+    }
     switch (mutation.type()) {
       case pb::Mutation::PUT:
         return ApplyPut(mutation);
@@ -141,6 +150,17 @@ class Planner {
     }
   }
 
+  MaybeRefusal ApplyPropertyMutation(const pb::Mutation& mutation, int index) {
+    Draft& draft = drafts_.at(mutation.source_namespace());
+    if (MaybeRefusal refusal = ApplyToProperties(operation_, index, draft)) {
+      return refusal;
+    }
+    if (mutation.type() == pb::Mutation::SET_PROPERTIES) {
+      AddBoundName(mutation.source_namespace(), "", draft.properties().version());
+    }
+    return IsDrop(mutation) ? ApplyDrop(mutation) : std::nullopt;
+  }
+
   MaybeRefusal ApplyPut(const pb::Mutation& mutation) {
     MaybeRefusal refusal;
     if (mutation.has_if_version()) {
@@ -152,7 +172,7 @@ class Planner {
     }
     if (!refusal) {
       BindTarget(mutation, GetContentFields(mutation.content(), span_buffer_),
-                 EncodeAttributes(mutation));
+                 EncodeAttributes(mutation), mutation.ttl_ms());
     }
     return refusal;
   }
@@ -191,7 +211,7 @@ class Planner {
     const std::string attributes = mutation.replaces_attributes() ? EncodeAttributes(mutation)
                                                                   : std::string(fields.attributes);
     if (!mutation.has_upload() && mutation.remove_paths().empty()) {
-      BindTarget(mutation, fields.content, attributes);
+      BindTarget(mutation, fields.content, attributes, fields.ttl_ms);
       return std::nullopt;
     }
     if (!work_.SpendOnRebuilding(source.bytes().size() + mutation.ByteSizeLong())) {
@@ -205,7 +225,7 @@ class Planner {
                                                              : pb::Receipt::INVALID_MANIFEST,
                      derived.status().message()};
     }
-    BindTarget(mutation, GetContentFields(*derived, span_buffer_), attributes);
+    BindTarget(mutation, GetContentFields(*derived, span_buffer_), attributes, fields.ttl_ms);
     return std::nullopt;
   }
 
@@ -236,7 +256,7 @@ class Planner {
       return Refusal{pb::Receipt::INVALID_MANIFEST, joined.status().message()};
     }
     BindTarget(mutation, GetContentFields(*joined, span_buffer_),
-               parts.front()->GetFields().attributes);
+               parts.front()->GetFields().attributes, /*ttl_ms=*/0);
     return std::nullopt;
   }
 
@@ -276,7 +296,8 @@ class Planner {
     if (mutation.source_namespace() == input_.home) {
       receipt_.add_dropped_prefix_digests(ComputeNameDigest(mutation.source_name()));
     }
-    if (!mutation.is_permanent() && !draft.GetParts(mutation.source_name(), 0).empty()) {
+    if (!mutation.is_permanent() &&
+        (UsesProperties(mutation) || !draft.GetParts(mutation.source_name(), 0).empty())) {
       draft.AddUndo(operation_.operation_id(), mutation.source_name());
     }
     if (IsSoleMutationOfNamespace(mutation) &&
@@ -336,15 +357,23 @@ class Planner {
   }
 
   void BindTarget(const pb::Mutation& mutation, const ContentFields& content,
-                  std::string_view attributes) {
+                  std::string_view attributes, uint64_t ttl_ms) {
+    const PartFields fields{.name = mutation.target_name(),
+                            .content = content,
+                            .attributes = attributes,
+                            .ttl_ms = ttl_ms};
+    AddBoundName(mutation.target_namespace(), mutation.target_name(),
+                 Bind(drafts_.at(mutation.target_namespace()), fields));
+  }
+
+  void AddBoundName(const std::string& namespace_name, const std::string& name,
+                    pb::Version version) {
     pb::Receipt::BoundName& bound = *receipt_.add_bound_names();
-    if (mutation.target_namespace() != input_.home) {
-      bound.set_namespace_name(mutation.target_namespace());
+    if (namespace_name != input_.home) {
+      bound.set_namespace_name(namespace_name);
     }
-    bound.set_name(mutation.target_name());
-    *bound.mutable_version() =
-        Bind(drafts_.at(mutation.target_namespace()),
-             {.name = mutation.target_name(), .content = content, .attributes = attributes});
+    bound.set_name(name);
+    *bound.mutable_version() = std::move(version);
   }
 
   pb::Version Bind(Draft& draft, PartFields fields) {

@@ -86,7 +86,7 @@ pb::RunSet GetVisibleRuns(const PartTable& table) {
 // The sources have disjoint names, so only the order of each one's own tiers matters. Each has
 // compacted its own shadows, so two listings of one run stay apart.
 void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target,
-                 pb::RunSet& inherited) {
+                 std::string_view delimiter, pb::RunSet& inherited) {
   uint64_t tier = inherited.runs().empty() ? 0 : inherited.runs().rbegin()->tier();
   std::optional<uint64_t> source_tier;
   for (const pb::CatalogRun& run : std::views::reverse(runs.runs())) {
@@ -102,12 +102,13 @@ void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target,
     copy.set_tier(tier);
     copy.mutable_inheritance()->set_first_hash(range.first);
     copy.mutable_inheritance()->set_last_hash(range.last);
+    copy.mutable_inheritance()->set_shard_key_delimiter(std::string(delimiter));
     if (CountHashes(range) < CountHashes(listed)) {
       NarrowRun(CountHashes(range) / CountHashes(listed), copy);
     }
   }
   for (const pb::Shadow& shadow : runs.shadows()) {
-    if (const uint32_t hash = HashName(shadow.name());
+    if (const uint32_t hash = HashShardKey(shadow.name(), delimiter);
         target.first <= hash && hash <= target.last) {
       *inherited.add_shadows() = shadow;
     }

@@ -24,7 +24,8 @@ HashRange GetHashRange(const pb::ShardMap& map, uint32_t shard_number);
 pb::RunSet GetVisibleRuns(const PartTable& table);
 
 // Adds the share of the shard with `target` to `inherited`. `runs` are from the one with `source`.
-void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target, pb::RunSet& inherited);
+void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target,
+                 std::string_view delimiter, pb::RunSet& inherited);
 
 // Lets the resolution of `intent`, a committed split or join, replace the visible runs of `table`
 // by the inherited ones. `last` is its last change, and follows the one that reaches `position`.

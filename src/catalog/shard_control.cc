@@ -43,6 +43,9 @@ bool ShardControl::Apply(const Change& change) {
   bool is_changed = false;
   for (const PartPointer& part : change.removed) {
     if (part->name().starts_with(kIntentPrefix)) {
+      if (const Lock* lock = locks_.Find(ParseTryId(part->name()))) {
+        key_reservations_.Erase(lock->intent);
+      }
       locks_.Erase(ParseTryId(part->name()));
       is_changed = true;
     } else if (part->name().starts_with(kDecisionPrefix)) {
@@ -61,6 +64,10 @@ bool ShardControl::Apply(const Change& change) {
 void ShardControl::AddControlPart(const SerializedPart& part) {
   if (part.name() == kMapPartName) {
     ParseControlPart(part, map_);
+  } else if (part.name() == kPropertiesPartName) {
+    const auto properties = std::make_shared<pb::Properties>();
+    ParseControlPart(part, *properties);
+    properties_ = properties;
   } else if (part.name().starts_with(kDecisionPrefix)) {
     ParseControlPart(part, decisions_[ParseTryId(part.name())]);
   } else if (part.name().starts_with(kIntentPrefix)) {
@@ -79,6 +86,7 @@ void ShardControl::AddControlPart(const SerializedPart& part) {
       reserved_index_ = std::max(
           reserved_index_, AdvanceIndex(number_, lock.intent.first_version().index() - 1, count));
     }
+    key_reservations_.Add(lock.intent);
     locks_.Add(std::move(lock));
   }
 }
@@ -144,7 +152,8 @@ std::optional<pb::Reply> ShardControl::InterceptRead(const pb::Request& request,
   }
   if (IsPlain() || request.has_lookup() || request.has_history() || request.has_view_query() ||
       request.list().has_position() || request.resolve().is_from_history() ||
-      IsInternalName(request.resolve().name())) {
+      (IsInternalName(request.resolve().name()) &&
+       request.resolve().name() != kPropertiesPartName)) {
     return std::nullopt;
   }
   const Lock* lock = nullptr;  // S42

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "catalog/key_reservations.h"
 #include "catalog/lock_table.h"
 #include "catalog/namespace_state.h"
 #include "format/peer.pb.h"
@@ -53,6 +54,14 @@ class ShardControl {
   // The map as of the last split or join that this shard took part in. The root takes part in all.
   const pb::ShardMap& map() const { return map_; }
   const std::map<uint64_t, pb::Decision>& decisions() const { return decisions_; }
+  // Null if the namespace has never had any. Outdated unless the shard is in the current
+  // generation.
+  const std::shared_ptr<const pb::Properties>& shared_properties() const { return properties_; }
+  const pb::Properties& properties() const {
+    return properties_ == nullptr ? pb::Properties::default_instance() : *properties_;
+  }
+  const std::string& shard_key_delimiter() const { return properties().shard_key_delimiter(); }
+  KeyReservations& key_reservations() { return key_reservations_; }
   LockTable& locks() { return locks_; }
   const LockTable& locks() const { return locks_; }
 
@@ -64,7 +73,9 @@ class ShardControl {
   const std::string namespace_name_;
   const uint32_t number_;
   pb::ShardMap map_;
+  std::shared_ptr<const pb::Properties> properties_;
   LockTable locks_;
+  KeyReservations key_reservations_;
   std::map<uint64_t, pb::Decision> decisions_;  // By try id.
   uint64_t reserved_index_ = 0;
 };

@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/name_hash.h"
+#include "catalog/internal_parts.h"
 #include "catalog/mutated_namespaces.h"
 #include "deed/operation_id.h"
 
@@ -16,7 +17,8 @@ std::string_view FindFirstName(const pb::Operation& operation, std::string_view 
     if (mutation.target_namespace() == namespace_name) {
       return mutation.target_name();
     }
-    if (mutation.source_namespace() == namespace_name && !IsCopy(mutation)) {
+    if (mutation.source_namespace() == namespace_name && !IsCopy(mutation) &&
+        mutation.type() != pb::Mutation::REQUIRE_PROPERTIES) {
       return mutation.source_name();
     }
   }
@@ -51,6 +53,8 @@ std::ranges::iota_view<uint32_t, uint32_t> GetShardNumbers(const pb::ShardMap& m
 }
 
 uint32_t GetShardOfName(const pb::ShardMap& map, uint32_t generation, std::string_view name) {
+  // Every shard has the properties. They are read where an operation without names has its home.
+  name = name == kPropertiesPartName ? "" : name;
   const pb::ShardMap::Generation& entry = GetGeneration(map, generation);
   const uint32_t count = entry.previous_shard_count() > 0 && name > entry.last_moved_name()
                              ? entry.previous_shard_count()
@@ -80,8 +84,9 @@ uint32_t GetShardOfId(const pb::ShardMap& map, std::string_view operation_id) {
 }
 
 OperationId AlignIdWithOperation(const OperationId& plain_id, std::string_view home_namespace,
-                                 const pb::Operation& operation) {
-  return plain_id.AlignWith(home_namespace, FindFirstName(operation, home_namespace));
+                                 const pb::Operation& operation, std::string_view delimiter) {
+  return plain_id.AlignWith(home_namespace,
+                            GetShardKey(FindFirstName(operation, home_namespace), delimiter));
 }
 
 }  // namespace deed

@@ -49,7 +49,7 @@ uint32_t GetShardOfId(const pb::ShardMap& map, std::string_view operation_id);
 // Returns an id whose shard is the home shard of `operation` in nearly every map. The operation
 // then needs no claim in its home.
 OperationId AlignIdWithOperation(const OperationId& plain_id, std::string_view home_namespace,
-                                 const pb::Operation& operation);
+                                 const pb::Operation& operation, std::string_view delimiter);
 
 // Returns true if the generation of `operation_id` has several shards.
 inline bool HasSeveralHomes(const pb::ShardMap& map, std::string_view operation_id) {

@@ -17,7 +17,7 @@ std::optional<std::vector<std::string>> GetUsedNames(const pb::Operation& operat
     if (is_target) {
       names.push_back(mutation.target_name());
     }
-    if (is_source) {
+    if (is_source && !UsesProperties(mutation)) {
       names.push_back(mutation.source_name());
       for (const pb::Mutation::Source& source : mutation.sources()) {
         names.push_back(source.name());

@@ -33,6 +33,7 @@ class Client {
   virtual Result<Json> ResolveParts(const ResolveRequest& request) = 0;
   virtual Result<Json> ReadChanges(const ChangeRequest& request) = 0;
   virtual Result<Json> ListNamespaces(const ListOptions& options) = 0;
+  virtual Result<Json> GetProperties(const std::string& namespace_name) = 0;
   virtual Result<Json> GetStatus() = 0;
   virtual Result<Json> GetFleet() = 0;
 

@@ -104,6 +104,12 @@ class EmbeddedClient final : public Client {
     return EncodeRelease(request, was_open);
   }
 
+  Result<Json> GetProperties(const std::string& namespace_name) override {
+    DEED_ASSIGN_OR_RETURN(Json json, Encode(node_->GetProperties(namespace_name, timeout_)));
+    json["namespace"] = namespace_name;
+    return json;
+  }
+
   Result<Json> ListViews(const std::string& namespace_name) override {
     return Encode(node_->ListViews(namespace_name, timeout_));
   }

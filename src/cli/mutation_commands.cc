@@ -1,4 +1,5 @@
-// publish, rename, clone, rm, drop, snapshot, transaction and operation.
+// publish, rename, clone, rm, drop, snapshot, set-properties, delete-namespace, transaction and
+// operation.
 #include <map>
 #include <memory>
 #include <optional>
@@ -123,6 +124,21 @@ class MutationCommand {
         argument, [state = state_, field] { state->mutation[field] = true; }, description);
   }
 
+  void AddAttributes() {
+    const auto add = [state = state_](const std::vector<std::string>& entries) {
+      for (const std::string& entry : entries) {
+        const size_t offset = entry.find('=');
+        if (offset == std::string::npos || !IsValidText(entry)) {
+          throw CLI::ValidationError("--attribute", "must be KEY=VALUE, in UTF-8");
+        }
+        state->mutation["attributes"][entry.substr(0, offset)] = entry.substr(offset + 1);
+      }
+    };
+    command_.add_option_function<std::vector<std::string>>("--attribute", add, "May be repeated")
+        ->type_name("KEY=VALUE")
+        ->allow_extra_args(false);
+  }
+
   void AddPartName() {
     AddField("NAME", "name", "Part name");
     AddField("--if-version", "if_version", "Require this current version of NAME");
@@ -140,6 +156,7 @@ class MutationCommand {
     std::optional<std::string> operation_id;
   };
 
+  static bool IsValidText(uint64_t /*number*/) { return true; }
   static bool IsValidText(const std::string& text) {
     return text.empty() || ValidateName("", text, text.size()).ok();
   }
@@ -249,6 +266,7 @@ void AddMutationCommands(Program& program) {
   publish.AddPartName();
   publish.AddField("DIRECTORY", "directory", "The part's files");
   publish.AddFlag("--overwrite", "overwrite", "Replace any current version");
+  publish.AddField<uint64_t>("--ttl-ms", "ttl_ms", "Have a server remove the part after this time");
 
   MutationCommand(program, "rename", "rename", "Move a part to a new name").AddDestination();
 
@@ -265,6 +283,19 @@ void AddMutationCommands(Program& program) {
   drop.AddFlag("--permanent", "permanent", "Do not keep the parts for `deed restore`");
   MutationCommand(program, "snapshot", "snapshot", "Clone every part of a namespace atomically")
       .AddField("TO_NAMESPACE", "to_namespace", "An empty namespace");
+
+  MutationCommand set(program, "set-properties", "set_properties",
+                      "Replace all properties of a namespace");
+  set.AddAttributes();
+  set.AddField<uint64_t>("--max-shards", "max_shards", "Limit the shards of the namespace");
+  set.AddField("--shard-key-delimiter", "shard_key_delimiter",
+               "Keep the names that are equal up to this text in one shard");
+  set.AddField("--if-version", "if_version", "Require this current version of the properties");
+  set.AddFlag("--overwrite", "overwrite", "Replace any current properties");
+  MutationCommand deletion(program, "delete-namespace", "delete_namespace",
+                           "Drop a namespace, hide its name and refuse new parts");
+  deletion.AddField("--if-version", "if_version", "Require this current version of the properties");
+  deletion.AddFlag("--permanent", "permanent", "Do not keep the parts for `deed restore`");
   AddTransactionCommand(program);
   AddOperationCommand(program);
   AddOperationIdCommand(program);

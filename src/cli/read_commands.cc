@@ -177,6 +177,19 @@ Result<ExitCode> PrintListing(const CommonOptions& options, ListArguments argume
   return ExitCode::kSuccess;
 }
 
+void AddPropertiesCommand(Program& program) {
+  const auto namespace_name = std::make_shared<std::string>();
+  const auto run = [namespace_name](const CommonOptions& options) -> Result<ExitCode> {
+    DEED_ASSIGN_OR_RETURN(const auto client, CreateReadClient(options));
+    DEED_ASSIGN_OR_RETURN(const Json properties, client->GetProperties(*namespace_name));
+    PrintResult(options, properties, FormatFields(properties));
+    return ExitCode::kSuccess;
+  };
+  program.AddCommand("properties", "Show the properties of a namespace", run)
+      .add_option("NAMESPACE", *namespace_name, "Namespace")
+      ->required();
+}
+
 void AddListCommand(Program& program) {
   const auto arguments = std::make_shared<ListArguments>();
   CLI::App& command = program.AddCommand(
@@ -220,6 +233,7 @@ void AddReadCommands(Program& program) {
   AddReadCommand(program, "resolve", "Show a part's version, owner and files", arguments, PrintPart)
       .add_option("NAMES", arguments->further_names, "Further part names");
   AddListCommand(program);
+  AddPropertiesCommand(program);
 }
 
 }  // namespace deed

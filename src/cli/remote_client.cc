@@ -142,6 +142,11 @@ class RemoteClient final : public Client {
     return CallAndDecode(CreateReleaseViewRequest(request), DecodeViewReply, request);
   }
 
+  Result<Json> GetProperties(const std::string& namespace_name) override {
+    return CallAndDecode(CreatePropertiesRequest(namespace_name), DecodePropertiesReply,
+                         namespace_name);
+  }
+
   Result<Json> ListViews(const std::string& namespace_name) override {
     return CallAndDecode(CreateListViewsRequest(namespace_name), DecodeListViewsReply);
   }

@@ -151,7 +151,7 @@ Task<Result<std::vector<View>>> NodeClient::OpenPoolViews(const PoolViewsRequest
 
 Task<Result<std::vector<std::string>>> NodeClient::ListNamespaces(std::string prefix) const {
   std::vector<std::string> names;
-  ListOptions options{.prefix = std::move(prefix), .limit = kMaxListLimit};
+  ListOptions options{.prefix = std::move(prefix), .limit = kMaxListLimit, .include_deleted = true};
   const auto list_page = [&] {
     return link_.Run(std::bind_front(ListNamespacePage, std::ref(*service_), options, timeout_));
   };
@@ -192,6 +192,19 @@ Task<Result<std::optional<PartInfo>>> NodeClient::FindFirstPart(std::string name
 Task<Result<std::optional<Part>>> NodeClient::FindPart(std::string namespace_name,
                                                        std::string name) const {
   co_return co_await RunWithRetries([&] { return TryFindPart(namespace_name, name); });
+}
+
+Task<Result<std::optional<VersionedProperties>>> NodeClient::FindProperties(
+    std::string namespace_name) const {
+  const auto read = [service = service_, namespace_name, timeout = timeout_] {
+    return service->GetProperties(namespace_name, service->GetDeadline(timeout));
+  };
+  Result<VersionedProperties> properties = co_await RunWithRetries([&] { return link_.Run(read); });
+  if (properties.code() == StatusCode::kNotFound) {
+    co_return std::optional<VersionedProperties>();
+  }
+  DEED_CO_RETURN_IF_ERROR(properties.status());
+  co_return std::optional(*std::move(properties));
 }
 
 Task<Result<std::string>> NodeClient::ReadFileOrEmpty(std::string namespace_name, std::string name,

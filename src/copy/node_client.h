@@ -67,6 +67,7 @@ class NodeClient {
   Task<Result<std::vector<View>>> OpenPoolViews(const PoolViewsRequest& request) const;
 
   // The methods of this group repeat a call after a transient error.
+  // Includes the deleted ones.
   Task<Result<std::vector<std::string>>> ListNamespaces(std::string prefix) const;
   // Visits the parts of one instant in name order, until `visit` fails.
   Task<Status> VisitParts(std::string namespace_name, ListOptions options,
@@ -75,6 +76,8 @@ class NodeClient {
   Task<Result<std::optional<PartInfo>>> FindFirstPart(std::string namespace_name,
                                                       ListOptions options) const;
   Task<Result<std::optional<Part>>> FindPart(std::string namespace_name, std::string name) const;
+  // Returns nullopt if the namespace has none.
+  Task<Result<std::optional<VersionedProperties>>> FindProperties(std::string namespace_name) const;
   // Returns no bytes if the name is absent.
   Task<Result<std::string>> ReadFileOrEmpty(std::string namespace_name, std::string name,
                                             std::string path) const;

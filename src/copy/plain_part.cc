@@ -20,7 +20,8 @@ PlainPart DescribePlainPart(const Part& part) {
                   .location = part.info.name,
                   .has_chunks = true,
                   .attributes = part.attributes,
-                  .version = part.info.version};
+                  .version = part.info.version,
+                  .ttl_ms = part.info.ttl_ms};
   for (const pb::File& stored : part.locations->files.files()) {
     PlainFile& file = plain.files.emplace_back(stored.path());
     for (const pb::Extent& extent : stored.extents()) {

@@ -44,6 +44,7 @@ struct PlainPart {
   bool has_chunks = false;
   Attributes attributes = {};
   std::string version = {};  // In the pool, if it is known.
+  uint64_t ttl_ms = 0;
 };
 
 // Returns the files of `part` with the hashes of its manifest. The location is its name.

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <variant>
 #include <vector>
 
@@ -25,6 +26,10 @@ struct Interval {
 enum class ContentDigest : uint64_t {};
 
 enum class MutationType : uint8_t { kPut, kRemove, kRename, kClone, kDrop, kSnapshot, kRequire };
+
+// A history has the properties of a namespace as one part, in a namespace with this suffix. A kPut
+// of that part sets them, and a kRequire requires them.
+inline constexpr std::string_view kPropertyNamespaceSuffix = "#properties";
 
 struct Mutation {
   MutationType type = MutationType::kPut;

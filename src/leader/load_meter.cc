@@ -18,7 +18,8 @@ constexpr size_t kMaxSamplesPerInterval = 128;
 // Stands for the root shard, which has the receipt of every derived operation id.
 constexpr uint32_t kRootKeyHash = 0;
 
-RequestSample SampleOperation(const pb::Request& request, const OperationId& id, double load) {
+RequestSample SampleOperation(const pb::Request& request, const OperationId& id, double load,
+                              std::string_view delimiter) {
   const bool is_derived = id.GetKeyDigest().has_value();
   RequestSample sample{.load = std::max(1.0, load), .needs_claim = !is_derived && !id.IsAligned()};
   const auto names = GetUsedNames(request.execute(), GetNamespaceOfShard(request.namespace_name()));
@@ -26,7 +27,9 @@ RequestSample SampleOperation(const pb::Request& request, const OperationId& id,
     return sample;
   }
   std::vector<uint32_t>& hashes = sample.key_hashes;
-  std::ranges::transform(*names, std::back_inserter(hashes), HashName);
+  for (const std::string& name : *names) {
+    hashes.push_back(HashShardKey(name, delimiter));
+  }
   if (is_derived) {
     hashes.push_back(kRootKeyHash);
   }
@@ -45,7 +48,7 @@ void LoadMeter::RecordOperation(const pb::Request& request, const OperationId& i
   RecordDivisibleWork(request, divisible_load);
   indivisible_count_ += divisible_load == 0 ? 1 : 0;
   if (SelectRequest()) {
-    request_samples_.push_back(SampleOperation(request, id, divisible_load));
+    request_samples_.push_back(SampleOperation(request, id, divisible_load, shard_key_delimiter_));
   }
 }
 
@@ -56,7 +59,8 @@ void LoadMeter::RecordQuery(const pb::Request& request, const pb::Reply& reply) 
   }
   RecordDivisibleWork(request, kResolveLoad);
   if (request.has_resolve() && SelectRequest()) {
-    request_samples_.push_back({kResolveLoad, {HashName(request.resolve().name())}});
+    request_samples_.push_back(
+        {kResolveLoad, {HashShardKey(request.resolve().name(), shard_key_delimiter_)}});
   }
 }
 
@@ -116,7 +120,8 @@ ShardLoad LoadMeter::TakeSample(std::chrono::duration<double> duration) {
   return load;
 }
 
-std::vector<RequestSample> LoadMeter::TakeRequestSamples() {
+std::vector<RequestSample> LoadMeter::TakeRequestSamples(std::string shard_key_delimiter) {
+  shard_key_delimiter_ = std::move(shard_key_delimiter);
   request_count_ = 0;
   sampling_period_ = 1;
   return std::exchange(request_samples_, {});

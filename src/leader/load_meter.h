@@ -58,7 +58,7 @@ class LoadMeter {
 
   // Returns the requests that were sampled since the last call, and samples those of the current
   // interval. So a shard pays for samples only while someone takes them.
-  std::vector<RequestSample> TakeRequestSamples();
+  std::vector<RequestSample> TakeRequestSamples(std::string shard_key_delimiter = {});
 
  private:
   struct Report {
@@ -81,6 +81,7 @@ class LoadMeter {
   size_t request_count_ = 0;                   // Since the last TakeRequestSamples.
   size_t sampling_period_ = 0;                 // In requests. 0 samples none.
   std::vector<RequestSample> request_samples_;
+  std::string shard_key_delimiter_;
 };
 
 }  // namespace deed

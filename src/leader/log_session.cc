@@ -75,6 +75,9 @@ void LogSession::Adopt(ShardReplica replica, uint64_t term) {
 // For a shard that is adopted, and again once all its parts are loaded.
 void LogSession::StartMaintenance(const ShardLeader& shard) {
   erasure_.RecordAdoption(shard, min_epoch_);
+  if (shard.state().GetMinExpiryTimeMs() != UINT64_MAX) {
+    expiring_shards_.insert(shard.id());
+  }
   RequestCheckpoint();
   if (!shard.is_partial()) {
     flushable_bytes_ += shard.state().part_table().flushable_bytes();
@@ -160,6 +163,10 @@ void LogSession::AppendRetention(const Change& change) {
     drop.set_position(change.header.last_index());
     drop.set_prior_time_ms(shard.state().timeline().GetMinCurrentTimeMs());
     drop.set_time_ms(change.header.time_ms());
+    if (shard.control().IsFirstShard() && shard.control().properties().has_version() &&
+        CoversPrefix(view, "")) {
+      *drop.mutable_properties() = shard.control().properties();
+    }
     append({CreateViewPart(view)});
   }
   if (std::vector<PartPointer> retained = shard.views().PlanRetention(change); !retained.empty()) {
@@ -256,6 +263,9 @@ void LogSession::ApplyChange(const Change& change, const pb::Slot& slot) {
     if (!shard.views().table().empty()) {
       viewed_shards_.insert(shard.id());
     }
+  }
+  if (!shard.state().expiry_index().entries().empty() || change.header.has_catalog_edit()) {
+    expiring_shards_.insert(shard.id());
   }
   erasure_.RecordChange(change, /*is_observed=*/change_observer_ != nullptr, min_epoch_);
   if (change_observer_) {

@@ -129,6 +129,8 @@ class LogSession {
   std::set<ShardId>& purged_shards() { return purged_shards_; }
   // Includes the shards that have views or retained parts (S65). The caller erases the others.
   std::set<ShardId>& viewed_shards() { return viewed_shards_; }
+  // Includes the shards that have parts with a TTL (S143). The caller erases the others.
+  std::set<ShardId>& expiring_shards() { return expiring_shards_; }
   // Includes the shards that may need a flush or a compaction. The caller erases the others.
   std::set<ShardId>& catalog_shards() { return catalog_shards_; }
   size_t flushable_bytes() const { return flushable_bytes_; }  // Of all shards.
@@ -180,6 +182,7 @@ class LogSession {
   TimePoint first_adoption_time_ = kNoDeadline;
   std::set<ShardId> purged_shards_;
   std::set<ShardId> viewed_shards_;
+  std::set<ShardId> expiring_shards_;
   std::set<ShardId> catalog_shards_;
   std::map<TermKey, ShardLeaderPointer> edited_terms_;
   size_t flushable_bytes_ = 0;

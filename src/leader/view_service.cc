@@ -41,6 +41,9 @@ Result<pb::Reply> PlanOpening(LogSession& session, ShardLeader& shard, const pb:
   pb::View& view = *reply.mutable_shard()->add_views() = session.CreateView(shard);
   view.set_id(step.id());
   view.set_lease_ms(step.lease_ms());
+  if (shard.control().IsFirstShard()) {
+    *reply.mutable_shard()->mutable_properties() = shard.control().properties();
+  }
   change.added.push_back(CreateViewPart(view));
   return reply;
 }

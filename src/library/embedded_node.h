@@ -1,7 +1,9 @@
 // The implementation of deed::Node: a NodeService on an EventLoop of its own.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <mutex>
 #include <new>
 #include <optional>
 #include <span>
@@ -66,6 +68,9 @@ class EmbeddedNode final : public Node {
   void OpenViewAsync(OpenViewRequest request, Callback<View> callback) override;
   void RenewViewAsync(ViewRequest request, Callback<View> callback) override;
   void ReleaseViewAsync(ViewRequest request, Callback<bool> callback) override;
+  void GetPropertiesAsync(std::string namespace_name, std::chrono::milliseconds timeout,
+                          Callback<VersionedProperties> callback) override;
+  std::string FindShardKeyDelimiter(std::string_view namespace_name) override;
   void ListViewsAsync(std::string namespace_name, std::chrono::milliseconds timeout,
                       Callback<ViewList> callback) override;
   void RestoreAsync(RestoreRequest request, Callback<RestoreReport> callback) override;
@@ -102,6 +107,7 @@ class EmbeddedNode final : public Node {
   ServerHost GetServerHost() { return {*loop_, service(), *components_->clients}; }
 
  private:
+  Task<Result<Outcome>> CommitAndRecordDelimiter(Transaction transaction);
   NodeService& service() { return *components_->service; }
   bool IsInherited() const { return calls_->handle()->IsInherited(); }
 
@@ -117,6 +123,9 @@ class EmbeddedNode final : public Node {
   std::shared_ptr<CallRunner> calls_;
   std::unique_ptr<LibraryComponents> components_;
   std::unique_ptr<EventLoop> loop_;
+  std::mutex delimiter_mutex_;
+  // By namespace: those that the latest outcomes have stated.
+  std::map<std::string, std::string, std::less<>> shard_key_delimiters_;
 };
 
 }  // namespace deed

@@ -12,6 +12,7 @@
 #include "migration/export_locations.h"
 #include "runtime/combinators.h"
 #include "runtime/hash.h"
+#include "server/property_json.h"
 
 namespace deed {
 namespace {
@@ -78,6 +79,7 @@ class ExportRun {
     }
     const std::string view_id =
         options_.view_id.empty() ? GetString(*settings, "view") : options_.view_id;
+    settings->erase(kExportPropertiesField);
     if (*settings != EncodeSettings(options_, view_id, GetString(*settings, kExportIdField))) {
       co_return MakeError(StatusCode::kInvalidArgument, "{} has an export with other settings: {}",
                           QuoteText(options_.output_directory), FormatCompactJson(*settings));
@@ -101,8 +103,15 @@ class ExportRun {
     // Shares on separate disks get the same id.
     const std::string export_id = EncodeHex(
         ViewBytes(ComputeSha256(FormatJson(EncodeSettings(options_, view.id, "")))).substr(0, 8));
-    co_return co_await CallTarget(&ExportTarget::CreateSettings,
-                                  EncodeSettings(options_, view.id, export_id));
+    if (!options_.view_id.empty()) {  // Only the opening of a view returns its properties.
+      DEED_CO_ASSIGN_OR_RETURN(view.properties,
+                               co_await node_.FindProperties(options_.namespace_name));
+    }
+    Json settings = EncodeSettings(options_, view.id, export_id);
+    if (view.properties) {
+      settings[kExportPropertiesField] = EncodePropertyFields(view.properties->properties);
+    }
+    co_return co_await CallTarget(&ExportTarget::CreateSettings, std::move(settings));
   }
 
   // An empty `revision` selects the current instant.

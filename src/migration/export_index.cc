@@ -37,7 +37,8 @@ Result<PlainPart> DecodePart(const Json& line, const std::string& export_id) {
                  .location = line.at("location"),
                  .is_file = line.at("is_file"),
                  .has_chunks = true,
-                 .version = line.at("version")};
+                 .version = line.at("version"),
+                 .ttl_ms = line.value("ttl_ms", uint64_t{0})};
   DEED_RETURN_IF_ERROR(ValidateFilePath(part.location));
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
   part.attributes = DecodeAttributes(line.at("attributes")).value();
@@ -125,13 +126,16 @@ std::string FormatIndexLine(const PlainPart& part, const std::string& export_id)
       files.back()["location"] = file.location;
     }
   }
-  return FormatLine({{"name", part.name},
-                     {"version", part.version},
-                     {"location", part.location},
-                     {"is_file", part.is_file},
-                     {"attributes", EncodeAttributes(part.attributes)},
-                     {"files", std::move(files)}},
-                    export_id);
+  Json line = {{"name", part.name},
+               {"version", part.version},
+               {"location", part.location},
+               {"is_file", part.is_file},
+               {"attributes", EncodeAttributes(part.attributes)},
+               {"files", std::move(files)}};
+  if (part.ttl_ms != 0) {
+    line["ttl_ms"] = part.ttl_ms;
+  }
+  return FormatLine(std::move(line), export_id);
 }
 
 std::string FormatIndexTrailer(uint64_t part_count, const std::string& export_id) {

@@ -21,6 +21,8 @@ inline constexpr std::string_view kExportSettingsKey = ".deed/export.json";
 // The field of the settings and of an index's lines that identifies the export. The exports of
 // version 0.3 lack it, which equals an empty id. A line with an id ends with its checksum.
 inline constexpr const char* kExportIdField = "export_id";
+// The field of the settings with the properties of the namespace, if it has any.
+inline constexpr const char* kExportPropertiesField = "properties";
 
 // Only a finished share has this file.
 std::string GetIndexKey(const Share& share);

@@ -173,7 +173,9 @@ Task<Result<std::string>> PartImporter::FindDifference(const PlainPart& part,
 
 Task<Result<Put>> PartImporter::UploadPart(const PlainPart& part) const {
   PartUploader uploader(node_);
-  Put put{options_.namespace_name, part.name, nullptr};
+  Put put{.namespace_name = options_.namespace_name,
+          .name = part.name,
+          .ttl = std::chrono::milliseconds(part.ttl_ms)};
   if (options_.verifies) {
     const auto first_digest = std::make_shared<DigestSink>();
     const auto second_digest = std::make_shared<DigestSink>();

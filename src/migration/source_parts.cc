@@ -12,6 +12,7 @@
 #include "migration/export_index.h"
 #include "migration/source_reader.h"
 #include "server/json.h"
+#include "server/property_json.h"
 
 namespace deed {
 namespace {
@@ -194,6 +195,7 @@ Result<SourceEntry> FindMetadataFile(const ExportListing& listing, std::string_v
 struct ExportSettings {
   std::string id;
   uint64_t share_count = 1;
+  std::optional<NamespaceProperties> properties = {};
 };
 
 Result<ExportSettings> ParseExportSettings(const Cord& text) {
@@ -206,7 +208,16 @@ Result<ExportSettings> ParseExportSettings(const Cord& text) {
     return MakeError(StatusCode::kCorrupt, "{} has the share_count {}", kExportSettingsKey,
                      FormatCompactJson(share_count));
   }
-  return ExportSettings{GetString(*settings, kExportIdField), share_count.get<uint64_t>()};
+  ExportSettings result{GetString(*settings, kExportIdField), share_count.get<uint64_t>()};
+  if (const auto properties = settings->find(kExportPropertiesField);
+      properties != settings->end()) {
+    FieldReader fields(*properties);
+    result.properties = ReadPropertyFields(fields);
+    if (const Status status = fields.Finish(); !status.ok()) {
+      return AddContext(status, kExportSettingsKey);
+    }
+  }
+  return result;
 }
 
 Task<Result<ExportSettings>> ReadExportSettings(Source& source, const ExportListing& listing) {
@@ -253,7 +264,7 @@ Task<Result<bool>> VisitIndex(Runtime& runtime, Source& source, const SourceEntr
 // settings select the indexes, since a copy may also have those of an older export.
 Task<Status> VisitExportedParts(Runtime& runtime, Source& source, const ExportListing& listing,
                                 const Selection& selection, bool checks_md5,
-                                const PartVisitor& visit) {
+                                const PropertyVisitor& visit_properties, const PartVisitor& visit) {
   DEED_CO_ASSIGN_OR_RETURN(const ExportSettings settings,
                            co_await ReadExportSettings(source, listing));
   std::vector<SourceEntry> indexes;
@@ -262,6 +273,9 @@ Task<Status> VisitExportedParts(Runtime& runtime, Source& source, const ExportLi
       continue;
     }
     DEED_CO_ASSIGN_OR_RETURN(indexes.emplace_back(), FindMetadataFile(listing, GetIndexKey(share)));
+  }
+  if (settings.properties && visit_properties) {
+    DEED_CO_RETURN_IF_ERROR(co_await visit_properties(*settings.properties));
   }
   bool may_have_match = indexes.size() < settings.share_count;  // In the index of another share.
   for (const SourceEntry& index : indexes) {
@@ -278,12 +292,14 @@ Task<Status> VisitExportedParts(Runtime& runtime, Source& source, const ExportLi
 }  // namespace
 
 Task<Status> VisitSourceParts(Runtime& runtime, Source& source, size_t part_depth,
-                              const Selection& selection, bool checks_md5, PartVisitor visit) {
+                              const Selection& selection, bool checks_md5, PartVisitor visit,
+                              PropertyVisitor visit_properties) {
   DEED_CO_ASSIGN_OR_RETURN(const ExportListing listing, co_await ListExport(source));
   if (listing.empty()) {
     co_return co_await VisitListedParts(source, part_depth, selection, visit);
   }
-  co_return co_await VisitExportedParts(runtime, source, listing, selection, checks_md5, visit);
+  co_return co_await VisitExportedParts(runtime, source, listing, selection, checks_md5,
+                                        visit_properties, visit);
 }
 
 }  // namespace deed

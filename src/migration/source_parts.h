@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "copy/plain_part.h"
+#include "deed/properties.h"
 #include "migration/selection.h"
 #include "migration/source.h"
 
@@ -17,9 +18,13 @@ inline constexpr size_t kObjectDepth = std::numeric_limits<size_t>::max();
 // Unless `error` is ok, it tells why the part cannot be imported, and only its name is valid.
 using PartVisitor = std::function<Task<Status>(PlainPart part, Status error)>;
 
+// Is called before the first part, if the source is the export of a namespace with properties.
+using PropertyVisitor = std::function<Task<Status>(NamespaceProperties)>;
+
 // Visits the parts of `selection` until `visit` fails. Each directory at `part_depth` is a part,
 // and so is each file above that depth.
 Task<Status> VisitSourceParts(Runtime& runtime, Source& source, size_t part_depth,
-                              const Selection& selection, bool checks_md5, PartVisitor visit);
+                              const Selection& selection, bool checks_md5, PartVisitor visit,
+                              PropertyVisitor visit_properties = nullptr);
 
 }  // namespace deed

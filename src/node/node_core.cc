@@ -7,11 +7,14 @@
 #include "attempt/store_controller.h"
 #include "base/names.h"
 #include "catalog/internal_parts.h"
+#include "catalog/properties.h"
 #include "catalog/queries.h"
 #include "deed/limits.h"
 #include "feed/version_finder.h"
 #include "format/shard_name.h"
 #include "gc/erasure.h"
+#include "leader/part_expirer.h"
+#include "node/deleted_namespaces.h"
 #include "node/node_components.h"
 #include "placement/fleet.h"
 #include "pool/namespace_listing.h"
@@ -188,6 +191,7 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
     components_->resharding.Spawn(components_->resharder.Run());
     components_->resharding.Spawn(components_->cut_publisher.Run());
     components_->resharding.Spawn(components_->clock_monitor.Run());
+    components_->resharding.Spawn(ExpireParts(components_->pool, components_->own_log));
   }
   if (options.mode == NodeMode::kServer && options.collector.is_enabled) {
     components_->collector = components_->CreateCollector();
@@ -282,6 +286,13 @@ Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller,
   const std::optional<OperationId>& given_id = transaction.operation_id;
   OperationId id = given_id ? *given_id : CreateOperationId();
   const std::string home = encoded.home;
+  if (HasDeletion(encoded.operation)) {
+    const Status status = co_await AnnounceDeletions(*this, encoded.operation, transaction.timeout);
+    if (!status.ok()) {
+      co_return IsTransient(status.code()) ? Result(MakeUnresolvedOutcome(id, home, status))
+                                           : status;
+    }
+  }
   co_return co_await RunSubmission(components_->submitter.Submit(std::move(encoded), id, !given_id,
                                                                  GetDeadline(transaction.timeout)),
                                    id, home);
@@ -428,8 +439,21 @@ Task<Result<NamespacePage>> NodeCore::ListNamespaces(ListOptions options, TimePo
     co_return MakeError(StatusCode::kInvalidArgument,
                         "a listing of namespaces takes no delimiter, page_token or revision");
   }
-  co_return co_await RunUntilClosed(
-      ListBoundNamespaces(components_->pool, std::move(options), deadline));
+  co_return co_await RunUntilClosed(options.include_deleted
+                                        ? ListBoundNamespaces(components_->pool, options, deadline)
+                                        : ListUndeletedNamespaces(*components_, options, deadline));
+}
+
+Task<Result<VersionedProperties>> NodeCore::GetProperties(std::string namespace_name,
+                                                          TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(namespace_name));
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties stored,
+                           co_await RunUntilClosed(components_->sharded_reader.ReadProperties(
+                               namespace_name, deadline)));
+  if (std::optional<VersionedProperties> properties = DecodeProperties(stored)) {
+    co_return *std::move(properties);
+  }
+  co_return Status(StatusCode::kNotFound, DescribeAbsentProperties(namespace_name, stored));
 }
 
 Task<Result<View>> NodeCore::OpenView(OpenViewRequest request) {

@@ -74,6 +74,7 @@ class NodeCore {
                                    TimePoint deadline);
   // For `memory`, see ChangeReader::ReadChanges.
   Task<Result<ChangePage>> ReadChanges(ChangeRequest request, MemoryReservation* memory = nullptr);
+  Task<Result<VersionedProperties>> GetProperties(std::string namespace_name, TimePoint deadline);
   Task<Result<NamespacePage>> ListNamespaces(ListOptions options, TimePoint deadline);
 
   Task<Result<View>> OpenView(OpenViewRequest request);

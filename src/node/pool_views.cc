@@ -91,7 +91,7 @@ class PoolViewOpener {
   }
 
   Task<Status> AddNamespacesWithPrefix(const std::string& prefix) {
-    ListOptions options{.prefix = prefix, .limit = kMaxListLimit};
+    ListOptions options{.prefix = prefix, .limit = kMaxListLimit, .include_deleted = true};
     for (bool is_truncated = true; is_truncated;) {
       DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
                                co_await node_.ListNamespaces(options, GetDeadline()));

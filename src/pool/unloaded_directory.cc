@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "attempt/replacement.h"
+#include "base/names.h"
 #include "catalog/view_parts.h"
 #include "format/keys.h"
 #include "runtime/hash.h"
@@ -48,6 +49,13 @@ std::optional<UnloadedEntry> CreateUnloadedEntry(const ShardId& shard, uint64_t 
     entry.set_wake_time_ms(entry.wake_time_ms() == 0 ? time_ms
                                                      : std::min(entry.wake_time_ms(), time_ms));
   });
+  if (const uint64_t expiry_time_ms = state.GetMinExpiryTimeMs();
+      expiry_time_ms != UINT64_MAX && !IsInternalNamespace(shard.namespace_name())) {
+    const uint64_t time_ms =
+        std::max(now_ms, GetExpiryWakeTimeMs(expiry_time_ms, receipt_retention_ms));
+    entry.set_wake_time_ms(entry.wake_time_ms() == 0 ? time_ms
+                                                     : std::min(entry.wake_time_ms(), time_ms));
+  }
   entry.set_has_retained_parts(HasRetainedParts(state.part_table()));
   return entry;
 }

@@ -36,4 +36,11 @@ Task<Status> UpdateUnloadedDirectory(PoolAccess& pool, uint32_t directory_index,
                                      std::function<bool(UnloadedEntryMap&)> edit,
                                      TimePoint deadline);
 
+// Returns the time from which a shard needs a leader for a part that expires at `expiry_time_ms`.
+// The margin exceeds one pass of the waker.
+inline uint64_t GetExpiryWakeTimeMs(uint64_t expiry_time_ms, uint64_t receipt_retention_ms) {
+  constexpr uint64_t kMinMarginMs = 60'000;
+  return expiry_time_ms - std::min(expiry_time_ms, receipt_retention_ms / 4 + kMinMarginMs);
+}
+
 }  // namespace deed

@@ -54,6 +54,15 @@ void ShardMapRepair::AddMap(const ShardId& shard, const NamespaceState& state) {
   if (GetCurrentGeneration(control.map()) > GetCurrentGeneration(newest)) {
     newest = control.map();
   }
+  // A shard outside the current generation has a copy without attributes.
+  const auto get_rank = [](const pb::Properties& properties) {
+    return std::pair(properties.change_count(), properties.attributes_size());
+  };
+  pb::Properties& properties =
+      properties_[std::string(GetNamespaceOfShard(shard.namespace_name()))];
+  if (get_rank(control.properties()) > get_rank(properties)) {
+    properties = control.properties();
+  }
 }
 
 Task<Status> ShardMapRepair::RestoreMap(FsckContext& context,
@@ -76,6 +85,12 @@ Task<Status> ShardMapRepair::RestoreMap(FsckContext& context,
   }
   pb::SnapshotPiece piece;
   *piece.add_parts() = CreateControlPart(kMapPartName, map)->Decode();
+  if (const pb::Properties& properties = properties_.at(namespace_name); properties.has_version()) {
+    if (replica.state().part_table().FindResident(kPropertiesPartName) != nullptr) {
+      piece.add_removed_names(std::string(kPropertiesPartName));
+    }
+    *piece.add_parts() = CreateControlPart(kPropertiesPartName, properties)->Decode();
+  }
   const uint32_t number = GetShardNumber(replica.id().namespace_name());
   for (const auto& [key, part] : replica.state().parts()) {
     if (IsInternalName(part->name())

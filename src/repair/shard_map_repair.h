@@ -1,4 +1,4 @@
-// The map of a shard that has lost records (S31, S44).
+// The map and the properties of a shard that has lost records (S31, S44, S141).
 #pragma once
 
 #include <map>
@@ -27,6 +27,7 @@ class ShardMapRepair {
 
   // By namespace.
   std::map<std::string, pb::ShardMap> maps_;
+  std::map<std::string, pb::Properties> properties_;
   std::map<std::string, std::set<uint32_t>> damaged_shard_numbers_;
 };
 

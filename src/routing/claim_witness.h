@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "peer/peer_client.h"
 #include "placement/member_table.h"
@@ -11,8 +12,8 @@
 namespace deed {
 
 // Shows without a store request that this process has not been restored from a memory snapshot
-// (S139). One peer, the witness, counts the rounds of a chain. A restored process has forgotten
-// its later rounds, so it states a lower count than the witness has.
+// (S139). A majority of three peers, the witnesses, counts each round of a chain. A restored
+// process has forgotten its later rounds, so it states a lower count than one of any majority has.
 class ClaimWitness {
  public:
   ClaimWitness(Runtime& runtime, PeerClient& peers, const MemberTable& members)
@@ -33,17 +34,17 @@ class ClaimWitness {
   // The side of the witness.
   pb::Reply ServeRound(const pb::Request::WitnessRound& round);
 
-  const std::string& witness_address() const { return witness_address_; }
+  const std::vector<std::string>& witness_addresses() const { return witness_addresses_; }
   const pb::Request::WitnessRound& next_round() const { return next_round_; }
 
  private:
-  std::string SelectWitness();
+  std::vector<std::string> SelectWitnesses();
   Task<Status> SendRound();
 
   Runtime& runtime_;
   PeerClient& peers_;
   const MemberTable& members_;
-  std::string witness_address_;
+  std::vector<std::string> witness_addresses_;  // Those that counted the last round come first.
   pb::Request::WitnessRound next_round_;
   std::map<uint64_t, uint64_t> round_counts_;  // Of the chains of other nodes, by id.
   Coalescer rounds_{runtime_, [this] { return SendRound(); }};

@@ -6,7 +6,9 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/manifest.h"
 #include "catalog/planner.h"
+#include "catalog/properties.h"
 #include "catalog/shard_map.h"
 #include "deed/limits.h"
 #include "routing/operation_validation.h"
@@ -33,6 +35,10 @@ struct MutationEncoder {
     mutation.set_ignore_existing(put.ignore_existing);
     mutation.set_has_upload(true);
     AddAttributes(put.attributes, mutation);
+    mutation.set_ttl_ms(put.ttl.count());
+    if (put.is_empty) {
+      *mutation.mutable_content() = *BuildContent({}, {});
+    }
     encoded.uploads.back() = put.upload;
   }
 
@@ -88,6 +94,24 @@ struct MutationEncoder {
     mutation.set_target_namespace(snapshot.to_namespace);
   }
 
+  void operator()(const SetProperties& set) const {
+    pb::Mutation& mutation = Add(pb::Mutation::SET_PROPERTIES, set.if_version);
+    mutation.set_source_namespace(set.namespace_name);
+    mutation.set_overwrite(set.overwrite);
+    *mutation.mutable_properties() = EncodeProperties(set.properties);
+  }
+
+  void operator()(const RequireProperties& require) const {
+    Add(pb::Mutation::REQUIRE_PROPERTIES, require.if_version)
+        .set_source_namespace(require.namespace_name);
+  }
+
+  void operator()(const DeleteNamespace& deletion) const {
+    pb::Mutation& mutation = Add(pb::Mutation::DELETE_NAMESPACE, deletion.if_version);
+    mutation.set_source_namespace(deletion.namespace_name);
+    mutation.set_is_permanent(deletion.is_permanent);
+  }
+
   pb::Mutation& Add(pb::Mutation::Type type, const std::optional<std::string>& if_version) const {
     encoded.uploads.emplace_back();
     pb::Mutation& mutation = *encoded.operation.add_mutations();
@@ -131,7 +155,8 @@ EncodedTransaction EncodeUnchecked(const std::vector<Mutation>& mutations) {
 }
 
 bool IsBulkMutation(const Mutation& mutation) {
-  return std::holds_alternative<Drop>(mutation) || std::holds_alternative<Snapshot>(mutation);
+  return std::holds_alternative<Drop>(mutation) || std::holds_alternative<Snapshot>(mutation) ||
+         std::holds_alternative<DeleteNamespace>(mutation);
 }
 
 size_t CountMutations(const std::vector<Mutation>& mutations) {
@@ -154,9 +179,10 @@ std::string GetHomeNamespace(const std::vector<Mutation>& mutations) {
   return EncodeUnchecked(mutations).home;
 }
 
-OperationId AlignOperationId(const OperationId& plain_id, const std::vector<Mutation>& mutations) {
+OperationId AlignOperationId(const OperationId& plain_id, const std::vector<Mutation>& mutations,
+                             std::string_view shard_key_delimiter) {
   const EncodedTransaction encoded = EncodeUnchecked(mutations);
-  return AlignIdWithOperation(plain_id, encoded.home, encoded.operation);
+  return AlignIdWithOperation(plain_id, encoded.home, encoded.operation, shard_key_delimiter);
 }
 
 Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutations) {
@@ -175,7 +201,11 @@ Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutati
   }
   EncodedTransaction encoded = EncodeUnchecked(mutations);
   for (int index = 0; index < encoded.operation.mutations_size(); ++index) {
-    if (const Status status = ValidateMutation(encoded.operation.mutations(index)); !status.ok()) {
+    const pb::Mutation& mutation = encoded.operation.mutations(index);
+    const Status status = mutation.has_content() && encoded.uploads[index] != nullptr
+                              ? Status(StatusCode::kInvalidArgument, "is_empty excludes an upload")
+                              : ValidateMutation(mutation);
+    if (!status.ok()) {
       return mutations.size() == 1 ? status : AddContext(status, fmt::format("mutation {}", index));
     }
   }

@@ -113,7 +113,7 @@ Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, T
   const bool is_across_namespaces = UsesSeveralNamespaces(operation);
   NamespaceFence& fence = shard->gate().fence();
   bool is_blocked = shard->gate().IsPaused(now) || (is_across_namespaces && fence.IsActive(now));
-  if (const ShardControl& control = shard->control(); !control.IsPlain()) {
+  if (ShardControl& control = shard->control(); !control.IsPlain()) {
     const pb::ShardRequest::Lock lock = GetNamespaceLock(operation, name);
     if (!control.OwnsScope(lock.scope())) {
       return Need::kIntents;
@@ -124,7 +124,9 @@ Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, T
                       control.locks().FindWriter(lock.scope(), IsGranted) == nullptr)) {
       return Need::kIntents;
     }
-    is_blocked = is_blocked || is_locked;
+    is_blocked =
+        is_blocked || is_locked ||
+        control.key_reservations().QueueOperation(operation, name, control.shard_key_delimiter());
   }
   if (is_blocked) {
     blocking_shard = shard;
@@ -146,9 +148,10 @@ Preparation::Need Preparation::AddView(const std::string& name, const ShardLeade
       ViolatesDropFence(operation.drop_fence(), shard->control().number(),
                         shard->state().timeline().message(),
                         GetNamespaceLock(operation, name).scope());
-  input.namespaces.try_emplace(name, shard->term(), session->log(), shard->state().part_table(),
-                               shard->state().last_index(), shard->control().number(),
-                               shard->control().reserved_index(), violates_drop_fence);
+  input.namespaces.try_emplace(
+      name, shard->term(), session->log(), shard->state().part_table(), shard->state().last_index(),
+      shard->control().number(), shard->control().reserved_index(), violates_drop_fence,
+      shard->control().shared_properties(), !shard->control().IsSoleShard());
   return Need::kNothing;
 }
 

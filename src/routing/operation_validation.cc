@@ -35,17 +35,35 @@ Status ValidateSources(const pb::Mutation& mutation) {
   return {};
 }
 
-Status ValidateAttributes(const pb::Mutation& mutation) {
+Status ValidateAttributes(const auto& message, size_t max_byte_count) {
   size_t byte_count = 0;
-  for (const pb::Attribute& attribute : mutation.attributes()) {
+  for (const pb::Attribute& attribute : message.attributes()) {
     DEED_RETURN_IF_ERROR(ValidateName("attribute key", attribute.key(), kMaxAttributeBytes));
     byte_count += attribute.key().size() + attribute.value().size();
   }
-  if (byte_count > kMaxAttributeBytes) {
+  if (byte_count > max_byte_count) {
     return MakeError(StatusCode::kTooLarge, "the attributes have {} bytes; the limit is {}",
-                     byte_count, kMaxAttributeBytes);
+                     byte_count, max_byte_count);
   }
   return {};
+}
+
+Status ValidateProperties(const pb::Mutation& mutation) {
+  const pb::Properties& properties = mutation.properties();
+  if (IsInternalNamespace(mutation.source_namespace())) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "namespace {} is internal; it has no properties and cannot be deleted",
+                     QuoteText(mutation.source_namespace()));
+  }
+  if (properties.max_shard_count() > kMaxShardCount) {
+    return MakeError(StatusCode::kInvalidArgument, "max_shards is {}; it must be 0 to {}",
+                     properties.max_shard_count(), kMaxShardCount);
+  }
+  if (!properties.shard_key_delimiter().empty()) {
+    DEED_RETURN_IF_ERROR(ValidateName("shard_key_delimiter", properties.shard_key_delimiter(),
+                                      kMaxShardKeyDelimiterBytes));
+  }
+  return ValidateAttributes(properties, kMaxPropertyBytes);
 }
 
 Status ValidateSpan(const pb::Span& span, size_t payload_size) {
@@ -63,7 +81,8 @@ Status ValidateSpan(const pb::Span& span, size_t payload_size) {
 
 Status ValidateMutation(const pb::Mutation& mutation) {
   const pb::Mutation::Type type = mutation.type();
-  const bool has_names = !IsDrop(mutation) && type != pb::Mutation::SNAPSHOT;
+  const bool has_names =
+      !IsDrop(mutation) && !UsesProperties(mutation) && type != pb::Mutation::SNAPSHOT;
   const bool has_source_name = has_names || !mutation.source_name().empty();
   if (type == pb::Mutation::CONCATENATE) {
     DEED_RETURN_IF_ERROR(ValidateSources(mutation));
@@ -71,14 +90,16 @@ Status ValidateMutation(const pb::Mutation& mutation) {
     DEED_RETURN_IF_ERROR(ValidateLocation("", mutation.source_namespace(),
                                           has_source_name ? &mutation.source_name() : nullptr));
   }
-  if (type != pb::Mutation::REMOVE && type != pb::Mutation::REQUIRE && !IsDrop(mutation)) {
+  if (UsesProperties(mutation)) {
+    DEED_RETURN_IF_ERROR(ValidateProperties(mutation));
+  } else if (type != pb::Mutation::REMOVE && type != pb::Mutation::REQUIRE && !IsDrop(mutation)) {
     DEED_RETURN_IF_ERROR(ValidateLocation(type == pb::Mutation::PUT ? "" : "to_",
                                           mutation.target_namespace(),
                                           has_names ? &mutation.target_name() : nullptr));
   }
   if (mutation.has_if_version()) {
     DEED_RETURN_IF_ERROR(ValidateName("if_version", mutation.if_version(), kMaxVersionBytes));
-    if (type == pb::Mutation::PUT && mutation.overwrite()) {
+    if ((type == pb::Mutation::PUT || UsesProperties(mutation)) && mutation.overwrite()) {
       return MakeError(StatusCode::kInvalidArgument, "if_version and overwrite exclude each other");
     }
   }
@@ -92,7 +113,11 @@ Status ValidateMutation(const pb::Mutation& mutation) {
   for (const std::string& path : mutation.remove_paths()) {
     DEED_RETURN_IF_ERROR(ValidateFilePath(path));
   }
-  return ValidateAttributes(mutation);
+  if (mutation.ttl_ms() > kMaxTtlMs) {
+    return MakeError(StatusCode::kInvalidArgument, "ttl_ms is {}; it must be 0 to {}",
+                     static_cast<int64_t>(mutation.ttl_ms()), kMaxTtlMs);
+  }
+  return ValidateAttributes(mutation, kMaxAttributeBytes);
 }
 
 Status ValidateShardRequest(const pb::ShardRequest& request, size_t payload_size) {

@@ -23,6 +23,8 @@ Reason GetReason(pb::Receipt::Refusal refusal) {
       return Reason::kAborted;
     case pb::Receipt::INVALID_MANIFEST:
       return Reason::kInvalidManifest;
+    case pb::Receipt::DELIMITER_IN_USE:
+      return Reason::kDelimiterInUse;
     default:
       return Reason::kNone;
   }
@@ -72,7 +74,8 @@ Outcome DecodeOutcome(const std::string& pool_id, const OperationId& id, const s
   }
   for (const pb::Receipt::BoundName& bound : receipt.bound_names()) {
     outcome.parts.push_back({bound.namespace_name().empty() ? home : bound.namespace_name(),
-                             bound.name(), FormatVersion(bound.version())});
+                             bound.name(), FormatVersion(bound.version()),
+                             bound.name().empty() ? 0 : bound.version().index()});
   }
   if (outcome.kind == OutcomeKind::kCommitted) {
     outcome.revision = TokenCodec(pool_id, home).EncodeCommitRevision(receipt);

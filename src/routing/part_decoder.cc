@@ -24,15 +24,16 @@ Attributes GetPartAttributes(const pb::Part& part) {
 }  // namespace
 
 PartInfo GetPartInfo(const pb::Part& part, bool includes_attributes) {
-  return {
-      .name = part.name(),
-      .version = FormatVersion(part.version()),
-      .owner = part.owner(),
-      .operation_id = {CopyBytes<16>(part.operation_id())},
-      .manifest_id = EncodeHex(part.content().manifest_id()),
-      .size = part.content().size(),
-      .commit_time_ms = part.commit_time_ms(),
-      .attributes = includes_attributes ? std::optional(GetPartAttributes(part)) : std::nullopt};
+  return {.name = part.name(),
+          .version = FormatVersion(part.version()),
+          .owner = part.owner(),
+          .operation_id = {CopyBytes<16>(part.operation_id())},
+          .manifest_id = EncodeHex(part.content().manifest_id()),
+          .size = part.content().size(),
+          .commit_time_ms = part.commit_time_ms(),
+          .attributes = includes_attributes ? std::optional(GetPartAttributes(part)) : std::nullopt,
+          .sequence = part.version().index(),
+          .ttl_ms = part.ttl_ms()};
 }
 
 PartInfo GetSerializedPartInfo(const SerializedPart& part) {
@@ -43,7 +44,9 @@ PartInfo GetSerializedPartInfo(const SerializedPart& part) {
           .operation_id = {CopyBytes<16>(fields.operation_id)},
           .manifest_id = EncodeHex(fields.content.manifest_id),
           .size = fields.content.size,
-          .commit_time_ms = fields.commit_time_ms};
+          .commit_time_ms = fields.commit_time_ms,
+          .sequence = fields.index,
+          .ttl_ms = fields.ttl_ms};
 }
 
 Result<Part> PartDecoder::Decode(const std::string& namespace_name,

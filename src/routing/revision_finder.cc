@@ -118,6 +118,36 @@ Task<Result<ShardDrops>> RevisionFinder::ReadDrops(std::string namespace_name, T
   co_return drops;
 }
 
+Task<Result<pb::Properties>> RevisionFinder::FindProperties(std::string namespace_name,
+                                                            std::string revision,
+                                                            TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const pb::RevisionToken token,
+      TokenCodec(pool_id_, namespace_name).DecodeRevision("revision", revision));
+  DEED_CO_ASSIGN_OR_RETURN(pb::Properties properties,
+                           co_await shards_.ReadProperties(namespace_name, deadline));
+  if (!properties.has_version() || token.shards().empty()) {
+    co_return properties;
+  }
+  pb::ViewQuery query;
+  query.set_lists_views(true);
+  DEED_CO_ASSIGN_OR_RETURN(const History history,
+                           co_await QueryShards(namespace_name, query, deadline));
+  uint64_t min_index = UINT64_MAX;
+  for (const std::vector<pb::View>& shard_views : history.views) {
+    // The indexes of the first shard rise across splits and joins (S44).
+    const pb::View& view = shard_views.front();
+    const uint64_t index = view.position().index();
+    const bool is_later = token.has_max_time_ms() ? view.drop().time_ms() > token.max_time_ms()
+                                                  : index >= token.shards(0).position().index();
+    if (view.drop().has_properties() && is_later && index < min_index) {
+      min_index = index;
+      properties = view.drop().properties();
+    }
+  }
+  co_return properties;
+}
+
 Task<Result<ViewList>> RevisionFinder::ListViews(std::string namespace_name, TimePoint deadline) {
   // A listing waits until the shards have applied the drops that are committed (S43).
   DEED_CO_RETURN_IF_ERROR(

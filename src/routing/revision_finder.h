@@ -26,6 +26,10 @@ class RevisionFinder {
   // shows whether the revision is retained.
   Task<Result<RestoreReport>> FindRestorePoint(RestoreRequest request, TimePoint deadline);
 
+  // Returns those before the first drop of all parts after `revision`, or else the current ones.
+  Task<Result<pb::Properties>> FindProperties(std::string namespace_name, std::string revision,
+                                              TimePoint deadline);
+
   Task<Result<ShardDrops>> ReadDrops(std::string namespace_name, TimePoint deadline);
 
  private:

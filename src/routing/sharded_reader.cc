@@ -78,6 +78,20 @@ Task<Result<PartPointer>> ShardedReader::ResolveReferenced(std::string namespace
   co_return part.code() == StatusCode::kExpired ? PartPointer() : std::move(part);
 }
 
+Task<Result<pb::Properties>> ShardedReader::ReadProperties(std::string namespace_name,
+                                                           TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const PartPointer part,
+      co_await ResolveInOwner(std::move(namespace_name), CreateResolve({}, kPropertiesPartName),
+                              deadline));
+  pb::Properties properties;
+  if (part != nullptr) {
+    DEED_CO_RETURN_IF_ERROR(ValidateControlPart(*part));
+    ParseControlPart(*part, properties);
+  }
+  co_return properties;
+}
+
 Task<Result<PartPointer>> ShardedReader::ResolveInOwner(std::string namespace_name,
                                                         pb::Request request, TimePoint deadline) {
   const std::string name = request.resolve().name();

@@ -32,6 +32,9 @@ class ShardedReader {
                                               std::optional<std::string> version,
                                               TimePoint deadline);
 
+  // The result has no version if the namespace has never had properties.
+  Task<Result<pb::Properties>> ReadProperties(std::string namespace_name, TimePoint deadline);
+
   // Returns OK with a receipt, BELOW_HORIZON or NO_RECEIPT.
   Task<Result<pb::Reply>> FindOutcome(std::string namespace_name, std::string operation_id,
                                       TimePoint deadline);

@@ -62,7 +62,9 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
   operation = std::move(transaction.operation);
   operation.set_owner(identity_.server_id);
   request.caller = transaction.caller;
-  call.SetId(may_replace_id ? AlignIdWithOperation(id, call.home, operation) : id);
+  call.SetId(may_replace_id ? AlignIdWithOperation(id, call.home, operation,
+                                                   GetShardKeyDelimiter(maps_.Get(call.home)))
+                            : id);
   if (const Status status = co_await AttachUploads(call.submission, call.uploads, deadline);
       !status.ok()) {
     submitted_uploads_.RecordSubmission(call.uploads, CreateOperationKey(call.home, operation));
@@ -88,8 +90,8 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
       call.submission.try_count == 1) {
     const OperationId next = CreateOperationId();
     const uint64_t timestamp_ms = std::max(next.GetTimestampMs(), reply->horizon_ms());
-    call.SetId(
-        AlignIdWithOperation(OperationId::Create(timestamp_ms, next.bytes), call.home, operation));
+    call.SetId(AlignIdWithOperation(OperationId::Create(timestamp_ms, next.bytes), call.home,
+                                    operation, GetShardKeyDelimiter(maps_.Get(call.home))));
     reply = co_await Execute(call);
   }
   if (reply.ok() && !reply->receipt().has_slot()) {
@@ -208,6 +210,7 @@ Result<Outcome> Submitter::ConvertReply(const Call& call, const pb::Reply& reply
                      call.id.ToString());
   }
   Outcome outcome = DecodeOutcome(pool_.guard->pool_id(), call.id, call.home, reply);
+  outcome.shard_key_delimiter = GetShardKeyDelimiter(maps_.Get(call.home));
   if (call.has_blobs && outcome.kind != OutcomeKind::kUnresolved) {
     submitted_uploads_.RecordFinalOutcome(call.uploads,
                                           CreateOperationKey(call.home, call.operation()),

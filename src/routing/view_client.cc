@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/names.h"
+#include "catalog/properties.h"
 #include "catalog/shard_map.h"
 #include "catalog/token_codec.h"
 #include "deed/limits.h"
@@ -184,7 +185,9 @@ View ViewClient::DecodeReplies(const std::string& namespace_name, const Replies&
   for (const pb::Reply& reply : replies) {
     shard_views.push_back(reply.shard().views(0));
   }
-  return DecodeView(pool_id_, namespace_name, shard_views);
+  View view = DecodeView(pool_id_, namespace_name, shard_views);
+  view.properties = DecodeProperties(replies.front().shard().properties());
+  return view;
 }
 
 }  // namespace deed

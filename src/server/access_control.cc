@@ -22,6 +22,13 @@ struct MutationChecker {
   Status operator()(const Concatenate& join) const { return CheckBoth(Permission::kWrite, join); }
   Status operator()(const Clone& clone) const { return CheckBoth(Permission::kRead, clone); }
   Status operator()(const Snapshot& copy) const { return CheckBoth(Permission::kRead, copy); }
+  Status operator()(const SetProperties& set) const { return CheckWrite(set.namespace_name); }
+  Status operator()(const RequireProperties& require) const {
+    return CheckWrite(require.namespace_name);
+  }
+  Status operator()(const DeleteNamespace& deletion) const {
+    return CheckWrite(deletion.namespace_name);
+  }
 
   Status CheckWrite(const std::string& name) const { return scope.Check(Permission::kWrite, name); }
 
@@ -57,6 +64,7 @@ void RedactOutcome(const AccessScope& scope, Outcome& outcome) {
   });
   if (!scope.Permits(Permission::kRead, outcome.home_namespace)) {
     outcome.home_namespace.clear();
+    outcome.revision.clear();
   }
   if (outcome.kind != OutcomeKind::kCommitted && !scope.Permits(Permission::kRead, "")) {
     outcome.message = GetReasonName(outcome.reason);  // The text may name any part or namespace.

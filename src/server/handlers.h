@@ -33,6 +33,7 @@ Task<Status> HandleRestore(ApiRequest& request);
 Task<Status> HandleListParts(ApiRequest& request);
 Task<Status> HandleResolveParts(ApiRequest& request);
 Task<Status> HandleReadChanges(ApiRequest& request);
+Task<Status> HandleGetProperties(ApiRequest& request);
 Task<Status> HandleListNamespaces(ApiRequest& request);
 Task<Status> HandleStatus(ApiRequest& request);
 Task<Status> HandleFleet(ApiRequest& request);

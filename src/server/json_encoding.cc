@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "server/attribute_json.h"
+#include "server/property_json.h"
 
 namespace deed {
 namespace {
@@ -17,7 +18,11 @@ Json EncodePartInfo(const PartInfo& info) {
                {"operation_id", info.operation_id.ToString()},
                {"manifest_id", info.manifest_id},
                {"size", info.size},
-               {"commit_time_ms", info.commit_time_ms}};
+               {"commit_time_ms", info.commit_time_ms},
+               {"sequence", info.sequence}};
+  if (info.ttl_ms != 0) {
+    json["ttl_ms"] = info.ttl_ms;
+  }
   if (info.attributes) {
     json["attributes"] = EncodeAttributes(*info.attributes);
   }
@@ -90,6 +95,7 @@ Json EncodeResult(const Outcome& outcome) {
       part["namespace"] = bound.namespace_name;
       part["name"] = bound.name;
       part["version"] = bound.version;
+      part["sequence"] = bound.sequence;
     }
     json["revision"] = outcome.revision;
   } else {
@@ -104,6 +110,9 @@ Json EncodeResult(const Outcome& outcome) {
     evidence["segment_key"] = outcome.evidence->segment_key;
     evidence["attempt_id"] = outcome.evidence->attempt_id;
   }
+  if (!outcome.shard_key_delimiter.empty()) {
+    json["shard_key_delimiter"] = outcome.shard_key_delimiter;
+  }
   if (outcome.horizon_ms != 0) {
     json["horizon_ms"] = outcome.horizon_ms;
   }
@@ -111,13 +120,19 @@ Json EncodeResult(const Outcome& outcome) {
 }
 
 uint64_t EstimateResponseBytes(const Outcome& outcome) {
-  constexpr uint64_t kBytesPerEntry = 48;
+  constexpr uint64_t kBytesPerEntry = 72;
   uint64_t bytes = 0;
   for (const BoundName& bound : outcome.parts) {
     bytes +=
         kBytesPerEntry + bound.namespace_name.size() + bound.name.size() + bound.version.size();
   }
   return bytes;
+}
+
+Json EncodeResult(const VersionedProperties& versioned) {
+  Json json = {{"version", versioned.version}};
+  json.update(EncodePropertyFields(versioned.properties));
+  return json;
 }
 
 Json EncodeResult(const Part& part) {

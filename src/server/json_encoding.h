@@ -7,6 +7,7 @@
 namespace deed {
 
 Json EncodeResult(const Outcome& outcome);
+Json EncodeResult(const VersionedProperties& versioned);
 Json EncodeResult(const Part& part);
 Json EncodeResult(const PartPage& page);
 Json EncodeResult(const ResolvedParts& parts);

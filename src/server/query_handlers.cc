@@ -21,6 +21,7 @@ Result<ListOptions> ParseListOptions(const ApiRequest& request) {
   DEED_ASSIGN_OR_RETURN(options.min_revision, request.GetTokenParameter("min_revision"));
   DEED_ASSIGN_OR_RETURN(options.include_attributes,
                         request.GetBooleanParameter("include_attributes"));
+  DEED_ASSIGN_OR_RETURN(options.include_deleted, request.GetBooleanParameter("include_deleted"));
   DEED_ASSIGN_OR_RETURN(options.limit,
                         request.GetIntegerParameter("limit", options.limit, 1, kMaxListLimit));
   return options;
@@ -36,6 +37,15 @@ Task<Status> HandleListParts(ApiRequest& request) {
   const size_t entry_count = page.parts.size() + page.common_prefixes.size();
   co_return co_await request.RespondWithEntries(std::make_shared<PartPage>(std::move(page)),
                                                 entry_count);
+}
+
+Task<Status> HandleGetProperties(ApiRequest& request) {
+  DEED_CO_ASSIGN_OR_RETURN(const VersionedProperties properties,
+                           co_await request.context.service.GetProperties(request.namespace_name,
+                                                                          request.GetDeadline()));
+  Json json = EncodeResult(properties);
+  json["namespace"] = request.namespace_name;
+  co_return co_await request.RespondWithReport(FormatJson(std::exchange(json, {})));
 }
 
 Task<Status> HandleListNamespaces(ApiRequest& request) {

@@ -10,6 +10,7 @@
 #include "base/names.h"
 #include "deed/limits.h"
 #include "server/field_reader.h"
+#include "server/property_json.h"
 
 namespace deed {
 namespace {
@@ -27,10 +28,16 @@ Transfer ReadTransfer(FieldReader& fields) {
 Put ReadPut(FieldReader& fields, const UploadFinder& find_upload) {
   Put put{.namespace_name = fields.ReadRequired("namespace"),
           .name = fields.ReadRequired("name"),
-          .upload = find_upload(fields.ReadRequired("upload_id")),
           .if_version = fields.ReadOptional("if_version"),
           .overwrite = fields.ReadFlag("overwrite"),
-          .attributes = fields.ReadAttributes().value_or(Attributes())};
+          .attributes = fields.ReadAttributes().value_or(Attributes()),
+          .is_empty = fields.ReadFlag("empty"),
+          .ttl = std::chrono::milliseconds(fields.ReadUnsigned("ttl_ms").value_or(0))};
+  if (!put.is_empty) {
+    put.upload = find_upload(fields.ReadRequired("upload_id"));
+  } else if (fields.ReadOptional("upload_id")) {
+    fields.Fail("empty", "excludes \"upload_id\"");
+  }
   if (put.if_version && put.overwrite) {
     fields.Fail("overwrite", "excludes \"if_version\"");
   }
@@ -96,12 +103,21 @@ Result<Mutation> DecodeMutation(const Json& json, const UploadFinder& find_uploa
              fields.ReadFlag("permanent"), fields.ReadOptional("if_owner_prefix").value_or("")};
   } else if (type == "snapshot") {
     mutation = Snapshot{fields.ReadRequired("namespace"), fields.ReadRequired("to_namespace")};
+  } else if (type == "set_properties") {
+    mutation = SetProperties{fields.ReadRequired("namespace"), ReadPropertyFields(fields),
+                             fields.ReadOptional("if_version"), fields.ReadFlag("overwrite")};
+  } else if (type == "require_properties") {
+    mutation =
+        RequireProperties{fields.ReadRequired("namespace"), fields.ReadOptional("if_version")};
+  } else if (type == "delete_namespace") {
+    mutation = DeleteNamespace{fields.ReadRequired("namespace"), fields.ReadOptional("if_version"),
+                               fields.ReadFlag("permanent")};
   } else {
     fields.Fail(
         "type",
-        fmt::format(
-            "must be put, remove, rename, clone, concatenate, require, drop or snapshot, not {}",
-            QuoteText(type)));
+        fmt::format("must be put, remove, rename, clone, concatenate, require, drop, snapshot, "
+                    "set_properties, require_properties or delete_namespace, not {}",
+                    QuoteText(type)));
     return fields.GetStatus();
   }
   DEED_RETURN_IF_ERROR(fields.Finish());

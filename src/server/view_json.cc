@@ -3,15 +3,21 @@
 #include <string>
 #include <utility>
 
+#include "server/json_encoding.h"
+
 namespace deed {
 
 Json EncodeResult(const View& view) {
-  return {{"view_id", view.id},
-          {"namespace", view.namespace_name},
-          {"revision", view.revision},
-          {"lease_ms", view.lease.count()},
-          {"renewal_time_ms", view.renewal_time_ms},
-          {"opening_time_ms", view.opening_time_ms}};
+  Json json = {{"view_id", view.id},
+               {"namespace", view.namespace_name},
+               {"revision", view.revision},
+               {"lease_ms", view.lease.count()},
+               {"renewal_time_ms", view.renewal_time_ms},
+               {"opening_time_ms", view.opening_time_ms}};
+  if (view.properties) {
+    json["properties"] = EncodeResult(*view.properties);
+  }
+  return json;
 }
 
 Json EncodeResult(const ViewList& list) {

@@ -228,6 +228,11 @@ Task<Result<bool>> NodeService::ReleaseView(ViewRequest request) {
   return core_.ReleaseView(std::move(request));
 }
 
+Task<Result<VersionedProperties>> NodeService::GetProperties(std::string namespace_name,
+                                                             TimePoint deadline) {
+  return core_.GetProperties(std::move(namespace_name), deadline);
+}
+
 Task<Result<ViewList>> NodeService::ListViews(std::string namespace_name, TimePoint deadline) {
   return core_.ListViews(std::move(namespace_name), deadline);
 }

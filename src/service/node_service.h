@@ -101,6 +101,7 @@ class NodeService {
   // These first resize `memory` to the largest possible page.
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
                                    MemoryReservation& memory, TimePoint deadline);
+  Task<Result<VersionedProperties>> GetProperties(std::string namespace_name, TimePoint deadline);
   Task<Result<NamespacePage>> ListNamespaces(ListOptions options, MemoryReservation& memory,
                                              TimePoint deadline);
 

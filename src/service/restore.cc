@@ -13,6 +13,7 @@
 #include "catalog/listing.h"
 #include "catalog/token_codec.h"
 #include "deed/limits.h"
+#include "node/restored_properties.h"
 #include "routing/outcome_decoding.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
@@ -200,6 +201,7 @@ class Restorer {
   }
 
   Task<Status> RegisterRun() {
+    DEED_CO_RETURN_IF_ERROR(co_await RestoreProperties(core_, request_, report_.revision));
     DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
                              co_await core_.Commit({.mutations = record_.CreateRegistration(),
                                                     .timeout = request_.timeout}));

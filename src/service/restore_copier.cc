@@ -88,7 +88,8 @@ Mutation RestoreCopier::CreateMutation(const AbsentPart& part) const {
                .name = part.info.name,
                .upload = part.upload,
                .attributes = part.attributes,
-               .ignore_existing = request_.keeps_existing};
+               .ignore_existing = request_.keeps_existing,
+               .ttl = std::chrono::milliseconds(part.info.ttl_ms)};
   }
   return Clone{.namespace_name = request_.namespace_name,
                .name = part.info.name,

@@ -9,6 +9,7 @@
 #include "catalog/drop_history.h"
 #include "catalog/internal_parts.h"
 #include "catalog/part_cursor.h"
+#include "catalog/properties.h"
 #include "catalog/queries.h"
 #include "catalog/run_inheritance.h"
 #include "catalog/shard_map.h"
@@ -104,6 +105,8 @@ class Participant {
     pb::Reply reply = MakeReply(pb::Reply::OK);
     pb::ShardReply& fields = *reply.mutable_shard();
     fields.set_lock_token(token);
+    *fields.mutable_properties() =
+        is_reshard ? control_.properties() : SummarizeProperties(control_.properties());
     fields.mutable_position()->set_index(shard_->state().last_index());
     fields.set_max_id_time_ms(is_reshard ? GetMaxIdTimeMs(shard_->state()) : 0);
     fields.set_violates_drop_fence(step_.lock().has_drop_fence() &&
@@ -156,6 +159,8 @@ class Participant {
     NamespaceFence& fence = shard_->gate().fence();
     while ((!lock.is_within_namespace() && fence.IsActive(runtime_.GetTime())) ||
            !shard_->gate().AdmitLock(runtime_.GetTime()) ||
+           control_.key_reservations().HasQueuedOperation(lock.scope(),
+                                                          control_.shard_key_delimiter()) ||
            (lock.waits() ? control_.locks().FindWriter(lock.scope(), excludes)
                          : control_.locks().FindOverlap(lock.scope(), excludes)) != nullptr) {
       if (!lock.waits()) {
@@ -289,6 +294,12 @@ class Participant {
       if (lock->state != State::kPrepared) {
         ReleaseLock();
         break;
+      }
+      if (step_.resolve_as_committed() &&
+          control_.key_reservations().HasEarlierIntent(lock->intent)) {
+        runtime_.Count<"shard.ordered_resolution_waits">();
+        DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
+        continue;
       }
       is_appended_here = AppendResolution(lock->intent);
       if (!is_appended_here) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "catalog/properties.h"
 #include "catalog/run_inheritance.h"
 #include "format/shard_name.h"
 #include "sharding/participant.h"
@@ -63,6 +64,23 @@ void SetLastMovedName(const ShareMap& shares, pb::ShardMap::Generation& generati
   generation.set_last_moved_name(std::string(last_name.value_or("")));
   if (!last_name) {
     generation.clear_previous_shard_count();
+  }
+}
+
+// S141: the new generation gets the properties, and divides the names by their delimiter. No change
+// reaches a shard outside it, so such a shard keeps no attributes.
+void InheritProperties(std::string_view namespace_name, ShareMap& shares, pb::ShardMap& map) {
+  const uint32_t generation = GetCurrentGeneration(map);
+  const ShardId source(GetShardName(namespace_name, GetShardNumbers(map, generation - 1).front()));
+  const pb::Properties& properties = shares.at(source).locked.properties();
+  map.mutable_generations()->rbegin()->set_shard_key_delimiter(properties.shard_key_delimiter());
+  if (!properties.has_version()) {
+    return;
+  }
+  for (auto& [shard, share] : shares) {
+    const bool is_current = std::ranges::count(GetShardNumbers(map, generation),
+                                               GetShardNumber(shard.namespace_name())) > 0;
+    *share.intent.mutable_properties() = is_current ? properties : SummarizeProperties(properties);
   }
 }
 
@@ -141,13 +159,21 @@ Status PlanInheritedRuns(const pb::ShardMap& old_map, const pb::ShardMap& map, S
       return MakeError(StatusCode::kUnavailable,
                        "a flush or the purge of a drop must finish first");
     }
+    if (std::ranges::any_of(runs.runs(), [&](const pb::CatalogRun& run) {
+          return run.inheritance().is_narrowed() &&
+                 run.inheritance().shard_key_delimiter() != GetShardKeyDelimiter(map);
+        })) {
+      return MakeError(StatusCode::kUnavailable,
+                       "the runs that the previous delimiter has divided must be rewritten first");
+    }
     const HashRange source_range = GetHashRange(old_map, GetShardNumber(source.namespace_name()));
     for (const uint32_t number : GetShardNumbers(map, GetCurrentGeneration(map))) {
       pb::Intent& intent =
           shares.at(ShardId(GetShardName(GetNamespaceOfShard(source.namespace_name()), number)))
               .intent;
       const int run_count = intent.inherited().runs_size();
-      InheritRuns(runs, source_range, GetHashRange(map, number), *intent.mutable_inherited());
+      InheritRuns(runs, source_range, GetHashRange(map, number), GetShardKeyDelimiter(map),
+                  *intent.mutable_inherited());
       if (intent.inherited().runs_size() > run_count) {
         intent.add_source_shards(source.namespace_name());
       }
@@ -171,6 +197,7 @@ Task<Status> RunReshardStep(const CommitTry::Dependencies& dependencies, Session
   shares = CreateShares(GetNamespaceOfShard(home->namespace_name()), map, max_step_bytes);
   DEED_CO_RETURN_IF_ERROR(co_await commit_try.LockShares(deadline));
   SetLastMovedName(shares, *map.mutable_generations()->rbegin());
+  InheritProperties(GetNamespaceOfShard(home->namespace_name()), shares, map);
   DEED_CO_RETURN_IF_ERROR(SetMinIdTime(shares, dependencies.runtime.GetWallTimeMs(), map));
   DEED_CO_RETURN_IF_ERROR(SetMinIndexes(map, is_first_step, shares));
   DEED_CO_RETURN_IF_ERROR(PlanInheritedRuns(old_map, map, shares));

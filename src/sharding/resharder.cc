@@ -32,6 +32,11 @@ constexpr double kSubmissionLoad = 5;
 // namespace on an otherwise idle node.
 constexpr double kBackgroundLoad = 200;
 
+uint32_t GetPermittedShardCount(const ShardLeader& shard) {
+  const uint32_t count = shard.control().properties().max_shard_count();
+  return count == 0 ? kMaxShardCount : count;
+}
+
 }  // namespace
 
 Task<> Resharder::Run() {
@@ -85,12 +90,12 @@ bool Resharder::IsSplitUrgent(ShardLeader& shard) const {
          shard.control().IsFirstShard() &&
          GetShardNumbers(map, GetCurrentGeneration(map)).size() == 1 && !shard.is_partial() &&
          (delay == delay_factors_.end() || delay->second <= kMaxUrgentDelayFactor) &&
-         GetMaxShardCount() > 1;
+         GetMaxShardCount(shard) > 1;
 }
 
-uint32_t Resharder::GetMaxShardCount() const {
+uint32_t Resharder::GetMaxShardCount(const ShardLeader& shard) const {
   return static_cast<uint32_t>(
-      std::min<size_t>(options_.max_shard_count,
+      std::min<size_t>(std::min(options_.max_shard_count, GetPermittedShardCount(shard)),
                        (members_.ListLivePeers().size() + 1) * tuning_.max_shards_per_server));
 }
 
@@ -104,6 +109,11 @@ std::optional<ShardPlan> Resharder::ChoosePlan(ShardLeader& shard, ShardLoad loa
   if (!shard.control().IsFirstShard() || shard.control().IsResharding() || shard.is_partial()) {
     policies_.erase(shard.id());
     return std::nullopt;
+  }
+  if (count > GetPermittedShardCount(shard) && !IsChangeIncomplete(map)) {
+    return ShardPlan{.shard_count = GetPermittedShardCount(shard),
+                     .leader_capacity = map.leader_capacity(),
+                     .reason = "the properties limit its shards"};
   }
   const auto entry = policies_.find(shard.id());
   const bool is_watched = entry != policies_.end() && entry->second.HasRecentLoad();
@@ -121,8 +131,9 @@ std::optional<ShardPlan> Resharder::ChoosePlan(ShardLeader& shard, ShardLoad loa
     policies_.erase(shard.id());
     return std::nullopt;
   }
-  const std::optional<ShardPlan> plan =
-      policy.AddSample(load, usage, shard.load().TakeRequestSamples(), GetMaxShardCount(), now);
+  const std::optional<ShardPlan> plan = policy.AddSample(
+      load, usage, shard.load().TakeRequestSamples(shard.control().shard_key_delimiter()),
+      GetMaxShardCount(shard), now);
   const bool is_large = shard.state().part_table().serialized_bytes() * count >
                         kMaxJoinStepCount * tuning_.max_step_bytes;
   return plan && plan->shard_count < count && is_large ? std::nullopt : plan;

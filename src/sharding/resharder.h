@@ -31,7 +31,7 @@ class Resharder {
   bool IsSplitUrgent(ShardLeader& shard) const;
 
  private:
-  uint32_t GetMaxShardCount() const;
+  uint32_t GetMaxShardCount(const ShardLeader& shard) const;
   // `led_load` is the total of this node's shards in the last `interval`.
   LeaderUsage MeasureUsage(double led_load, Duration interval);
   // Returns the plan toward which the namespace of `shard` should take a step now, if any.

@@ -10,8 +10,10 @@
 #include "catalog/drop_history.h"
 #include "catalog/internal_parts.h"
 #include "catalog/part_cursor.h"
+#include "catalog/properties.h"
 #include "catalog/purge_plan.h"
 #include "catalog/run_inheritance.h"
+#include "catalog/shard_control.h"
 #include "catalog/shard_map.h"
 #include "catalog/work_budget.h"
 #include "format/shard_name.h"
@@ -197,6 +199,31 @@ uint64_t ComputeResolvedLogId(const NamespaceState& state, uint64_t try_id) {
   return ParseBigEndian(ViewBytes(ComputeSha256(input)).substr(0, sizeof(uint64_t)));
 }
 
+// S142: returns the tries in the order of their indexes, without those that must follow an intent
+// outside `try_ids`.
+std::vector<uint64_t> OrderResolutions(const std::string& shard_name, const NamespaceState& state,
+                                       const std::set<uint64_t>& try_ids) {
+  if (try_ids.empty()) {
+    return {};
+  }
+  ShardControl control(shard_name, state);
+  std::multimap<uint64_t, const pb::Intent*> intents;
+  for (const uint64_t try_id : try_ids) {
+    if (const LockTable::Lock* lock = control.locks().Find(try_id)) {
+      const pb::Intent& intent = lock->intent;
+      intents.emplace(intent.shard_keys().empty() ? 0 : intent.first_version().index(), &intent);
+    }
+  }
+  std::vector<uint64_t> ordered_ids;
+  for (const auto& [index, intent] : intents) {
+    if (!control.key_reservations().HasEarlierIntent(*intent)) {
+      control.key_reservations().Erase(*intent);
+      ordered_ids.push_back(intent->try_id());
+    }
+  }
+  return ordered_ids;
+}
+
 }  // namespace
 
 bool IsSmallResolution(const ResolutionInput& input) {
@@ -233,6 +260,9 @@ std::vector<Change> PlanResolution(const ResolutionInput& input) {
   last.removed.push_back(
       input.parts.FindResident(GetTryPartName(kIntentPrefix, input.intent.try_id())));
   DEED_CHECK(last.removed.back() != nullptr);
+  if (input.is_committed && input.intent.has_properties()) {
+    ReplaceProperties(input.parts, input.intent.properties(), last);
+  }
   if (input.is_committed && input.intent.has_map()) {
     if (PartPointer old_map = input.parts.FindResident(kMapPartName)) {
       last.removed.push_back(std::move(old_map));
@@ -248,7 +278,7 @@ Result<std::optional<ResolvedState>> ResolveInMemory(const std::string& shard_na
                                                      const std::set<uint64_t>& try_ids,
                                                      const std::shared_ptr<BlockSet>& blocks) {
   std::optional<ResolvedState> resolved;
-  for (const uint64_t try_id : try_ids) {
+  for (const uint64_t try_id : OrderResolutions(shard_name, state, try_ids)) {
     const PartPointer intent_part = state.FindPart(GetTryPartName(kIntentPrefix, try_id));
     if (intent_part == nullptr) {
       continue;

@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/internal_parts.h"
+#include "catalog/key_reservations.h"
 #include "catalog/mutated_namespaces.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
@@ -32,10 +34,14 @@ void AddSource(const pb::Mutation& mutation, Lock& lock) {
       [[fallthrough]];
     case pb::Mutation::DROP:
     case pb::Mutation::CONDITIONAL_DROP:
+    case pb::Mutation::SET_PROPERTIES:
+    case pb::Mutation::DELETE_NAMESPACE:
       lock.mutable_scope()->add_prefixes(mutation.source_name());
       if (!mutation.if_owner_prefix().empty()) {
         lock.set_reads_all_parts(true);
       }
+      break;
+    case pb::Mutation::REQUIRE_PROPERTIES:  // S141: the lock on any name excludes their change.
       break;
     case pb::Mutation::CONCATENATE:
       for (const pb::Mutation::Source& source : mutation.sources()) {
@@ -89,12 +95,15 @@ std::string GetNamespace(const ShardId& shard) {
 
 // Gives each namespace a view with only the parts that were read. Its version index is 1 if it was
 // ever written and otherwise 0, so the provisional indexes start just above that.
-void AddViews(ShareMap& shares, PlannerInput& input) {
+void AddViews(const NamespaceMaps& maps, ShareMap& shares, PlannerInput& input) {
   for (auto& [shard, share] : shares) {
     NamespaceView& view = input.namespaces[GetNamespace(shard)];
     view.last_index = view.last_index > 0 || share.locked.position().index() > 0 ? 1 : 0;
     view.log = {share.locked.lock_token()};  // No condition can name a provisional version.
     view.violates_drop_fence = view.violates_drop_fence || share.locked.violates_drop_fence();
+    view.properties = std::make_shared<pb::Properties>(share.locked.properties());
+    const pb::ShardMap& map = maps.at(GetNamespace(shard));
+    view.is_split = GetShardNumbers(map, GetCurrentGeneration(map)).size() > 1;
     for (PartPointer& part : std::exchange(share.read_parts, {})) {
       DEED_CHECK(view.parts.Insert(std::move(part)).ok());
     }
@@ -115,6 +124,25 @@ void AddDroppedPrefixes(const pb::Operation& operation, ShareMap& shares) {
       }
     }
   }
+}
+
+// S141: each shard of the namespace gets the properties that `change` stores.
+void AddProperties(const Change& change, ShareMap& shares) {
+  for (auto& [shard, share] : shares) {
+    if (GetNamespace(shard) == change.header.namespace_name()) {
+      ParseControlPart(*change.added.at(0), *share.intent.mutable_properties());
+    }
+  }
+}
+
+void AddShardKeys(ShardShare& share) {
+  for (const PartPointer& part : share.staged_parts) {
+    if (const auto key =
+            FindDelimitedKey(part->name(), share.locked.properties().shard_key_delimiter())) {
+      share.intent.add_shard_keys(std::string(*key));
+    }
+  }
+  SortNames(*share.intent.mutable_shard_keys());
 }
 
 // S62: the feed of a namespace finds the shares of one transaction by their number.
@@ -156,6 +184,11 @@ Lock GetNamespaceLock(const pb::Operation& operation, const std::string& namespa
   SortNames(*lock.mutable_content_names());
   if (lock.scope().prefixes().empty()) {
     MarkSharedNames(operation, namespace_name, *lock.mutable_scope());
+    if (lock.scope().names().empty() &&
+        !operation.mutations().empty()) {  // The operation only requires the properties.
+      lock.mutable_scope()->add_names(std::string(kPropertiesPartName));
+      lock.mutable_scope()->add_shared_names(std::string(kPropertiesPartName));
+    }
   }
   return lock;
 }
@@ -202,10 +235,14 @@ ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps) 
 
 pb::Receipt PlanShares(const pb::Operation& operation, PlannerInput input,
                        const NamespaceMaps& maps, ShareMap& shares) {
-  AddViews(shares, input);
+  AddViews(maps, shares, input);
   std::vector<Change> changes = PlanOperation(operation, input);
   std::map<std::string, uint64_t> version_counts;
   for (Change& change : changes) {
+    if (change.header.is_relocation()) {
+      AddProperties(change, shares);
+      continue;
+    }
     const std::string& name = change.header.namespace_name();
     version_counts[name] = std::max(version_counts[name], change.header.last_index());
     for (const PartPointer& part : change.removed) {
@@ -222,6 +259,7 @@ pb::Receipt PlanShares(const pb::Operation& operation, PlannerInput input,
   for (auto& [shard, share] : shares) {
     share.intent.set_version_count(version_counts[GetNamespace(shard)]);
     share.intent.set_time_ms(input.time_ms);
+    AddShardKeys(share);
   }
   pb::Receipt& receipt = *changes.back().header.mutable_receipt();
   receipt.clear_last_index();  // S147: each shard chooses its position when it resolves its intent.
@@ -235,6 +273,9 @@ pb::Receipt PlanShares(const pb::Operation& operation, PlannerInput input,
 void AssignVersions(const std::string& home_namespace, const NamespaceMaps& maps,
                     const ShareMap& shares, pb::Receipt& receipt) {
   for (pb::Receipt::BoundName& bound : *receipt.mutable_bound_names()) {
+    if (bound.name().empty()) {  // The version of properties is final.
+      continue;
+    }
     const std::string& name =
         bound.namespace_name().empty() ? home_namespace : bound.namespace_name();
     const ShardId shard = GetOwner(name, maps.at(name), bound.name());

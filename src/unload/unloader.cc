@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "base/names.h"
 #include "catalog/run_inheritance.h"
 #include "catalog/view_parts.h"
 #include "format/collector.pb.h"
@@ -187,18 +188,26 @@ class LogUnloader {
   // none after its release.
   bool IsUnloadable(const ShardLeader& shard) const {
     return !IsTooLarge(shard) && shard.has_snapshot() && !shard.state().part_table().has_drops() &&
-           !NeedsLeaderForViews(shard);
+           !NeedsLeaderForViews(shard) && !NeedsLeaderForExpiry(shard);
   }
 
   // Ignores the conditions that end with a purge, a sweep or the first checkpoint.
   bool MustStayLoaded(const ShardLeader& shard) const {
-    return IsTooLarge(shard) || (!shard.state().part_table().has_drops() &&
-                                 !shard.views().is_sweeping() && NeedsLeaderForViews(shard));
+    return IsTooLarge(shard) || NeedsLeaderForExpiry(shard) ||
+           (!shard.state().part_table().has_drops() && !shard.views().is_sweeping() &&
+            NeedsLeaderForViews(shard));
   }
 
   bool IsTooLarge(const ShardLeader& shard) const {
     return shard.state().EstimateEncodedBytes() > tuning_.max_state_bytes ||
            !shard.state().part_table().runs().empty() || HasFormerRuns(shard.state().part_table());
+  }
+
+  bool NeedsLeaderForExpiry(const ShardLeader& shard) const {
+    return !IsInternalNamespace(shard.namespace_name()) &&
+           GetExpiryWakeTimeMs(shard.state().GetMinExpiryTimeMs(),
+                               node_.settings.receipt_retention_ms()) <=
+               node_.pool.clocks.GetMaxTimeMs();
   }
 
   // Only the view of a drop that expires after a whole pass of the waker can wait for it.

@@ -38,6 +38,7 @@ OPTIONS = [
     ("contenders", 6, "clients that race on the same names"),
     ("id-racers", 2, "clients that send different transactions with one id"),
     ("copy-groups", 1, "groups of clients that copy several changing sources"),
+    ("engine-tables", 1, "tables with properties, TTLs and deletions"),
     ("readers", 3, "clients that list and resolve"),
     ("gateway-owners", 4, "clients of the S3 gateway"),
     ("interrupted-clients", 1, "clients that disconnect early"),

@@ -5,6 +5,7 @@ import random
 
 from contenders import run_contender
 from copy_checks import CopyGroup
+from engine_checks import EngineTable
 from gateway_workload import ObjectOwner, run_lock_race
 from id_races import run_id_races
 from owners import Owner, TableOwner
@@ -85,6 +86,9 @@ def create_clients(recorder):
     clients += [run_lock_race(recorder) for _ in range(min(1, options.gateway_owners))]
     clients += [run_id_races(recorder) for _ in range(options.id_racers)]
     clients += [CopyGroup(recorder, index).run_clients() for index in range(options.copy_groups)]
+    clients += [
+        EngineTable(recorder, index).run_clients() for index in range(options.engine_tables)
+    ]
     return clients
 
 

@@ -14,12 +14,15 @@ from .errors import (
 from .mutations import (
     Clone,
     Concatenate,
+    DeleteNamespace,
     Drop,
     Mutation,
     Put,
     Remove,
     Rename,
     Require,
+    RequireProperties,
+    SetProperties,
     Snapshot,
     Source,
     Upload,
@@ -27,6 +30,7 @@ from .mutations import (
 from .operation_ids import create_aligned_id, create_operation_id, create_transaction_id
 from .outcomes import BoundName, Committed, Evidence, Outcome, Refused, Unresolved
 from .parts import CommonPrefix, FileRange, Part, PartInfo
+from .properties import Properties
 from .views import RestorableDrop, RestoreReport, View, ViewList
 
 __all__ = [
@@ -39,6 +43,7 @@ __all__ = [
     "CommonPrefix",
     "Concatenate",
     "DeedError",
+    "DeleteNamespace",
     "Drop",
     "Evidence",
     "ExpiredError",
@@ -51,14 +56,17 @@ __all__ = [
     "Part",
     "PartInfo",
     "PermissionDeniedError",
+    "Properties",
     "Put",
     "Refused",
     "Remove",
     "RemovedPart",
     "Rename",
     "Require",
+    "RequireProperties",
     "RestorableDrop",
     "RestoreReport",
+    "SetProperties",
     "Snapshot",
     "Source",
     "UnavailableError",

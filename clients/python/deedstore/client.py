@@ -23,10 +23,11 @@ from ._transaction import Transaction, release_uploads, stage_archive
 from ._view_calls import ViewCalls
 from .changes import ChangePage, request_changes
 from .errors import DeedError, create_error
-from .mutations import Mutation, Put, Upload
-from .operation_ids import create_aligned_id, create_transaction_id
-from .outcomes import Outcome
+from .mutations import Mutation, Put, Upload, get_home_namespace
+from .operation_ids import create_transaction_id
+from .outcomes import Committed, Outcome
 from .parts import CommonPrefix, FileRange, Part, PartInfo
+from .properties import Properties, decode_properties
 
 _MAX_TRY_TIMEOUT_S = 3600
 
@@ -63,6 +64,7 @@ class Client(ViewCalls):
             raise ValueError("urls must contain at least one node URL")
         nodes = [NodeConnections(url, token, ssl_context) for url in urls]
         self._failover = Failover(nodes, timeout_s, try_timeout_s)
+        self._shard_key_delimiters: dict[str, str] = {}  # Of the split namespaces.
 
     def __enter__(self) -> Self:
         return self
@@ -84,20 +86,22 @@ class Client(ViewCalls):
         if_version: str | None = None,
         overwrite: bool = False,
         attributes: Mapping[str, str | bytes] | None = None,
+        ttl_ms: int | None = None,
         operation_id: str | None = None,
     ) -> Outcome:
         """Streams a part and binds its name; by default only if the name is absent."""
-        if attributes:  # Only a transaction has a field for them.
-            put = Put(
-                namespace,
-                name,
-                files,
-                if_version=if_version,
-                overwrite=overwrite,
-                attributes=attributes,
-            )
+        put = Put(
+            namespace,
+            name,
+            files,
+            if_version=if_version,
+            overwrite=overwrite,
+            attributes=attributes,
+            ttl_ms=ttl_ms,
+        )
+        if attributes or ttl_ms is not None:  # Only a transaction has fields for them.
             return self.commit([put], operation_id=operation_id)
-        operation_id = create_aligned_id(namespace, name) if operation_id is None else operation_id
+        operation_id = self.create_transaction_id([put]) if operation_id is None else operation_id
         headers = {"Idempotency-Key": operation_id}
         if if_version is not None:
             headers["If-Match"] = f'"{if_version}"'
@@ -106,10 +110,17 @@ class Client(ViewCalls):
         request = Request("PUT", path, query, headers, Archive(files))
         return self._request_outcome(request, namespace, operation_id)
 
+    def create_transaction_id(self, mutations: Sequence[Mutation]) -> str:
+        """Returns an aligned id, for the delimiter that earlier outcomes have stated."""
+        delimiter = self._shard_key_delimiters.get(get_home_namespace(mutations), "")
+        return create_transaction_id(mutations, shard_key_delimiter=delimiter)
+
     def commit(self, mutations: Iterable[Mutation], *, operation_id: str | None = None) -> Outcome:
         """Applies the mutations in order, all or none. Each try stages their files on its node."""
         mutations = list(mutations)
-        operation_id = create_transaction_id(mutations) if operation_id is None else operation_id
+        operation_id = (
+            self.create_transaction_id(mutations) if operation_id is None else operation_id
+        )
         transaction = Transaction(mutations, operation_id)
         outcome = self._failover.mutate(
             transaction.run_try,
@@ -118,6 +129,7 @@ class Client(ViewCalls):
             transaction.get_staging_url(),
         )
         transaction.release_abandoned_uploads()
+        self._record_delimiter(outcome)
         return outcome
 
     def stage(self, files: Files, *, namespace: str = "_") -> Upload:
@@ -164,14 +176,29 @@ class Client(ViewCalls):
             lambda current: resolve_part(current, namespace, name, version, revision, min_revision)
         )
 
+    def get_properties(self, namespace: str) -> Properties:
+        """Raises NotFoundError if the namespace has no properties, or is deleted."""
+        return self._get_json(
+            format_path(namespace, "properties"),
+            lambda body: decode_properties(body) if body["namespace"] == namespace else None,
+        )
+
     def list_namespaces(
-        self, *, prefix: str = "", start_after: str = "", page_size: int = 1000
+        self,
+        *,
+        prefix: str = "",
+        start_after: str = "",
+        page_size: int = 1000,
+        include_deleted: bool = False,
     ) -> Iterator[str]:
-        """Yields every namespace that was ever written, in byte order."""
+        """Yields every namespace that was ever written and is not deleted, in byte order."""
         query = ListQuery(prefix, start_after, page_size)
         while True:
             names, is_truncated = self._get_json(
-                "/v1/namespaces", query.decode_namespaces, **vars(query)
+                "/v1/namespaces",
+                query.decode_namespaces,
+                include_deleted="true" if include_deleted else None,
+                **vars(query),
             )
             yield from names
             if not is_truncated:
@@ -389,11 +416,19 @@ class Client(ViewCalls):
         return Try(self._failover.nodes[url], self._failover.try_timeout_s)
 
     def _request_outcome(self, request: Request, home_namespace: str, operation_id: str) -> Outcome:
-        return self._failover.mutate(
+        outcome = self._failover.mutate(
             lambda current: current.request_outcome(request, operation_id, home_namespace),
             operation_id,
             home_namespace,
         )
+        self._record_delimiter(outcome)
+        return outcome
+
+    def _record_delimiter(self, outcome: Outcome) -> None:
+        if isinstance(outcome, Committed) and outcome.shard_key_delimiter:
+            self._shard_key_delimiters[outcome.namespace] = outcome.shard_key_delimiter
+        elif isinstance(outcome, Committed):
+            self._shard_key_delimiters.pop(outcome.namespace, None)
 
     def _get_json(self, path: str, decode: Callable[[Any], T | None], **query: Any) -> T:
         request = Request("GET", path, query)

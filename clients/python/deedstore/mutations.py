@@ -1,6 +1,7 @@
 """The mutations of a transaction. docs/http-api.md describes their fields."""
 
 import os
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from typing import Any
@@ -48,11 +49,14 @@ class Put:
 
     namespace: str
     name: str
-    files: Files | Upload
+    files: Files | Upload | None
+    """None binds a part without files, which needs no upload."""
     _: KW_ONLY
     if_version: str | None = None
     overwrite: bool = False
     attributes: Mapping[str, str | bytes] | None = None
+    ttl_ms: int | None = None
+    """A server removes the part after this time. To renew it, put it again with `if_version`."""
 
 
 @dataclass(frozen=True)
@@ -137,7 +141,55 @@ class Snapshot:
     to_namespace: str
 
 
-Mutation = Put | Remove | Require | Rename | Clone | Concatenate | Drop | Snapshot
+@dataclass(frozen=True)
+class SetProperties:
+    """Replaces all properties; by default only if there are none.
+
+    `Committed.parts` has their version under an empty name.
+    """
+
+    namespace: str
+    attributes: Mapping[str, str | bytes] | None = None
+    _: KW_ONLY
+    max_shards: int | None = None
+    shard_key_delimiter: str | None = None
+    if_version: str | None = None
+    overwrite: bool = False
+
+
+@dataclass(frozen=True)
+class RequireProperties:
+    """Changes nothing, but refuses the transaction unless the namespace has properties."""
+
+    namespace: str
+    _: KW_ONLY
+    if_version: str | None = None
+
+
+@dataclass(frozen=True)
+class DeleteNamespace:
+    """Removes all parts and the properties. New parts are refused until a SetProperties."""
+
+    namespace: str
+    _: KW_ONLY
+    if_version: str | None = None
+    """Of the properties."""
+    permanent: bool | None = None
+
+
+Mutation = (
+    Put
+    | Remove
+    | Require
+    | Rename
+    | Clone
+    | Concatenate
+    | Drop
+    | Snapshot
+    | SetProperties
+    | RequireProperties
+    | DeleteNamespace
+)
 
 
 def get_mutated_names(mutation: Mutation) -> list[tuple[str, str]]:
@@ -170,11 +222,12 @@ def get_upload(mutation: Mutation) -> Upload | None:
 
 def encode_mutation(mutation: Mutation, upload_id: str | None) -> dict[str, Any]:
     encoded: dict[str, Any] = {**vars(mutation), "files": None}
-    encoded["type"] = type(mutation).__name__.lower()
+    encoded["type"] = re.sub(r"\B(?=[A-Z])", "_", type(mutation).__name__).lower()
+    encoded["empty"] = True if isinstance(mutation, Put) and mutation.files is None else None
     encoded["upload_id"] = upload_id
     if isinstance(mutation, Concatenate):
         encoded["sources"] = [vars(source) for source in mutation.sources]
-    if isinstance(mutation, Put | Clone) and mutation.attributes is not None:
+    if isinstance(mutation, Put | Clone | SetProperties) and mutation.attributes is not None:
         encoded["attributes"] = {
             key: {"hex": value.hex()} if isinstance(value, bytes) else value
             for key, value in mutation.attributes.items()

@@ -5,7 +5,7 @@ import time
 import uuid
 from collections.abc import Sequence
 
-from .mutations import Mutation, get_home_namespace, get_mutated_names
+from .mutations import Mutation, RequireProperties, get_home_namespace, get_mutated_names
 
 _PLAIN_VERSION = 7
 _ALIGNED_VERSION = 10
@@ -44,20 +44,25 @@ def create_operation_id(timestamp_ms: int | None = None) -> str:
 def create_aligned_id(home_namespace: str, shard_key: str, timestamp_ms: int | None = None) -> str:
     """Returns an id that nodes reject for an operation with another home.
 
-    `shard_key` is the first part name that the operation has in its home. Another value costs one
-    more store write in a split namespace.
+    `shard_key` is that of the first part name that the operation has in its home. Another value
+    costs one more store write in a split namespace.
     """
     suffix = _hash_name(home_namespace) + _hash_name(shard_key)
     return _format_id(timestamp_ms, _ALIGNED_VERSION, suffix)
 
 
-def create_transaction_id(mutations: Sequence[Mutation], timestamp_ms: int | None = None) -> str:
-    """Returns the aligned id for a commit of `mutations`."""
+def create_transaction_id(
+    mutations: Sequence[Mutation], timestamp_ms: int | None = None, *, shard_key_delimiter: str = ""
+) -> str:
+    """Returns the aligned id for a commit of `mutations`, given the delimiter of their home."""
     home_namespace = get_home_namespace(mutations)
-    first_name = next(
+    names = (
         name
         for mutation in mutations
         for namespace, name in get_mutated_names(mutation)
-        if namespace == home_namespace
+        if namespace == home_namespace and not isinstance(mutation, RequireProperties)
     )
-    return create_aligned_id(home_namespace, first_name, timestamp_ms)
+    shard_key = next(names, "")
+    if shard_key_delimiter:
+        shard_key = "".join(shard_key.partition(shard_key_delimiter)[:2])
+    return create_aligned_id(home_namespace, shard_key, timestamp_ms)

@@ -1,6 +1,6 @@
 """The three outcomes of a mutation."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
 
@@ -9,6 +9,7 @@ class BoundName:
     namespace: str
     name: str
     version: str
+    sequence: int = field(default=0, compare=False)
 
 
 @dataclass(frozen=True)
@@ -44,6 +45,8 @@ class Committed(_Outcome):
     evidence: Evidence | None = None
     revision: str | None = None
     """A read of the home namespace with this `min_revision` sees the commit."""
+    shard_key_delimiter: str = field(default="", compare=False)
+    """That of the home, if the node knows it to be split."""
 
 
 @dataclass(frozen=True)
@@ -74,9 +77,17 @@ def decode_outcome(body: dict[str, Any], operation_id: str, home_namespace: str)
     evidence = body.get("evidence")
     evidence = evidence and Evidence(evidence["segment_key"], evidence["attempt_id"])
     if body["outcome"] == "committed":
-        parts = (BoundName(p["namespace"], p["name"], p["version"]) for p in body["parts"])
+        parts = (
+            BoundName(p["namespace"], p["name"], p["version"], p.get("sequence", 0))
+            for p in body["parts"]
+        )
         return Committed(
-            operation_id, home_namespace, tuple(parts), evidence, body.get("revision") or None
+            operation_id,
+            home_namespace,
+            tuple(parts),
+            evidence,
+            body.get("revision") or None,
+            body.get("shard_key_delimiter", ""),
         )
     fields = (operation_id, home_namespace, body["reason"], body["message"])
     if body["outcome"] == "refused":

@@ -19,6 +19,9 @@ class PartInfo:
     commit_time_ms: int
     attributes: Mapping[str, str | bytes] | None = field(default=None, kw_only=True, hash=False)
     """None from a listing or the feed, unless the call has `include_attributes`."""
+    sequence: int = field(default=0, kw_only=True)
+    """Unique within the namespace. It rises in commit order within each shard key."""
+    ttl_ms: int | None = field(default=None, kw_only=True)
 
 
 @dataclass(frozen=True)
@@ -48,7 +51,7 @@ class CommonPrefix:
 _ENTRY_FIELD_NAMES = [each.name for each in fields(PartInfo) if not each.kw_only][1:]
 
 
-def _decode_attributes(attributes: dict[str, Any]) -> dict[str, str | bytes]:
+def decode_attributes(attributes: dict[str, Any]) -> dict[str, str | bytes]:
     return {
         key: value if isinstance(value, str) else bytes.fromhex(value["hex"])
         for key, value in attributes.items()
@@ -61,7 +64,9 @@ def decode_part_info(
     return PartInfo(
         namespace,
         **{name: entry[name] for name in _ENTRY_FIELD_NAMES},
-        attributes=_decode_attributes(entry["attributes"]) if include_attributes else None,
+        attributes=decode_attributes(entry["attributes"]) if include_attributes else None,
+        sequence=entry.get("sequence", 0),
+        ttl_ms=entry.get("ttl_ms"),
     )
 
 
@@ -70,5 +75,7 @@ def decode_part(namespace: str, body: dict[str, Any]) -> Part:
         namespace,
         **{name: body[name] for name in _ENTRY_FIELD_NAMES},
         files={file["path"]: file["size"] for file in body["files"]},
-        attributes=_decode_attributes(body.get("attributes", {})),
+        attributes=decode_attributes(body.get("attributes", {})),
+        sequence=body.get("sequence", 0),
+        ttl_ms=body.get("ttl_ms"),
     )

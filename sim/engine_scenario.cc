@@ -1,0 +1,245 @@
+#include "sim/engine_scenario.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/combinators.h"
+#include "sim/cluster/cluster.h"
+#include "sim/engine_oracle.h"
+#include "sim/random_source.h"
+
+namespace deed::sim {
+namespace {
+
+constexpr const char* kEngineTable = "t";
+constexpr size_t kEngineNodeCount = 3;
+constexpr int kEngineRoundCount = 6;
+
+class EngineScenario {
+ public:
+  EngineScenario(uint64_t seed, bool is_tracing)
+      : random_(SeededRandom(~seed, 1)),
+        cluster_({.latency = kS3Latency, .seed = seed}),
+        reporter_(cluster_.scheduler(), is_tracing) {
+    NodeConfig& config = cluster_.default_config();
+    config.options.collector.is_enabled = false;
+    config.options.pool_settings.member_shard_count = 1;
+    config.options.max_shard_count = random_.DrawOneOf({1, 2, 3, 5, 5});
+    config.options.split_load = random_.DrawOneOf({1, 4});
+    config.options.join_delay = random_.DrawMilliseconds(200ms, 20s);
+    config.tuning.sharding.max_shards_per_server = 4;
+    config.tuning.sharding.min_split_interval = config.tuning.sharding.load_interval;
+  }
+
+  SeedResult Run() {
+    for (size_t index = 0; index < kEngineNodeCount; ++index) {
+      nodes_.push_back(&cluster_.StartNode(fmt::format("n{}", index)));
+    }
+    store_reader_ = &cluster_.StartNode("reader", NodeMode::kReadOnly);
+    cluster_.runtime().Run(ChangeProperties(/*is_deletion=*/false));
+    TaskScope changes(cluster_.runtime());
+    changes.Spawn(ChangePropertiesRepeatedly());
+    for (int round = 0; round < kEngineRoundCount; ++round) {
+      RunCalls(random_.DrawDuration(1s, 4s));
+      InjectFault();
+    }
+    is_stopping_ = true;
+    cluster_.scheduler().RunFor(20s);
+    CheckFinalState();
+    return {.violations = reporter_.violations(), .counters = cluster_.GetCounters()};
+  }
+
+ private:
+  void RunCalls(Duration duration) {
+    const TimePoint end_time = cluster_.scheduler().GetTime() + duration;
+    while (cluster_.scheduler().GetTime() < end_time) {
+      if (SimNode& node = *random_.DrawElement(nodes_); random_.DrawBool(0.75)) {
+        node.tasks().Spawn(WriteParts(node));
+      } else {
+        SimNode& reader = random_.DrawBool(0.2) ? *store_reader_ : node;
+        reader.tasks().Spawn(ReadTable(reader));
+      }
+      cluster_.scheduler().RunFor(random_.DrawDuration(2ms, 100ms));
+    }
+  }
+
+  void InjectFault() {
+    if (random_.DrawBool(0.5)) {
+      cluster_.network().SetOptions({.reset_probability = 0.02,
+                                     .delay_probability = 0.05,
+                                     .max_delay = random_.DrawDuration(100ms, 3s)});
+      RunCalls(random_.DrawDuration(1s, 3s));
+      cluster_.network().SetOptions({});
+      return;
+    }
+    SimNode*& node = random_.DrawElement(nodes_);
+    const std::string server_id = node->address();
+    cluster_.server().SetFaults(
+        {{.methods = {StoreMethod::kPut}, .client = server_id, .error_before_apply = 1}});
+    RunCalls(random_.DrawDuration(30ms, 2s));
+    const bool crashes = random_.DrawBool(0.7);
+    if (crashes) {
+      reporter_.Trace("{} crashes", server_id);
+      cluster_.CrashNode(*std::exchange(node, nullptr));
+    }
+    cluster_.server().SetFaults({});
+    if (crashes) {
+      node = &cluster_.StartNode(server_id);
+    }
+  }
+
+  Task<> ChangePropertiesRepeatedly() {
+    while (!is_stopping_) {
+      const bool is_deleted = !oracle_.states().back().properties;
+      co_await Sleep(cluster_.runtime(), random_.DrawDuration(300ms, is_deleted ? 1s : 6s));
+      co_await ChangeProperties(!is_deleted && !is_stopping_ && random_.DrawBool(0.15));
+    }
+  }
+
+  // Repeats the operation until it commits, also if its node crashes.
+  Task<> ChangeProperties(bool is_deletion) {
+    const auto& states = oracle_.states();
+    const std::optional<std::string> version = states.empty() || !states.back().properties
+                                                   ? std::nullopt
+                                                   : std::optional(states.back().version);
+    const NamespaceProperties properties{
+        {{"schema", std::to_string(states.size())}}, random_.DrawOneOf({0U, 0U, 0U, 1U, 2U}), "/"};
+    Transaction transaction{.timeout = 5s};
+    transaction.mutations = {is_deletion ? Mutation(DeleteNamespace{kEngineTable, version})
+                                         : SetProperties{kEngineTable, properties, version}};
+    transaction.operation_id = store_reader_->core().CreateOperationId();
+    oracle_.StartChange(is_deletion ? std::nullopt : std::optional(properties));
+    while (true) {
+      SimNode* node = random_.DrawElement(nodes_);
+      const Future<Result<Outcome>> outcome =
+          node == nullptr ? Future<Result<Outcome>>()
+                          : SpawnFuture(node->tasks(), node->core().Commit(transaction));
+      if (co_await outcome.Wait(cluster_.runtime().GetTime() + (node == nullptr ? 100ms : 6s)) &&
+          outcome.Get().ok() && outcome.Get()->kind != OutcomeKind::kUnresolved) {
+        const Outcome& result = *outcome.Get();
+        reporter_.Trace("change {}: {}", states.size() - 1, is_deletion ? "deleted" : "set");
+        reporter_.Check(result.kind == OutcomeKind::kCommitted,
+                        "S141: a change of the current properties was refused: {}", result.message);
+        oracle_.ConfirmChange(result.parts.empty() ? "" : result.parts.front().version);
+        co_return;
+      }
+    }
+  }
+
+  Put CreatePut() {
+    return {.namespace_name = kEngineTable,
+            .name = fmt::format("k{}/{}", random_.DrawInteger(1, key_count_), ++part_count_),
+            .is_empty = true,
+            .ttl = random_.DrawBool(0.2) ? random_.DrawMilliseconds(100ms, 10s) : 0ms};
+  }
+
+  std::vector<Mutation> CreateWrite() {
+    std::vector<Mutation> mutations{CreatePut()};
+    if (random_.DrawBool(0.25)) {
+      mutations.emplace_back(CreatePut());
+    }
+    if (random_.DrawBool(0.15)) {
+      mutations.emplace_back(Put{.namespace_name = random_.DrawOneOf({"a", "z"}),
+                                 .name = std::to_string(++part_count_),
+                                 .is_empty = true});
+    }
+    for (int count = random_.DrawOneOf({0, 0, 1, 3}); count > 0 && !sources_.empty(); --count) {
+      const BoundName& source = sources_.back();
+      mutations.emplace_back(Remove{kEngineTable, source.name, source.version});
+      if (count > 1 || random_.DrawBool(0.7)) {  // Otherwise another merge competes for it.
+        sources_.pop_back();
+      }
+    }
+    return mutations;
+  }
+
+  Task<> WriteParts(SimNode& node) {
+    const EngineOracle::Start start = oracle_.StartCall();
+    std::vector<Mutation> mutations = CreateWrite();
+    std::optional<size_t> required_index;
+    const size_t index =
+        start.state_index - (start.state_index > 0 && random_.DrawBool(0.2) ? 1 : 0);
+    if (const std::string& version = oracle_.states()[index].version;
+        !version.empty() && random_.DrawBool(0.7)) {
+      required_index = index;
+      mutations.insert(random_.DrawBool(0.5) ? mutations.begin() : mutations.end(),
+                       RequireProperties{kEngineTable, version});
+    }
+    oracle_.StartWrite(mutations);
+    const Result<Outcome> outcome = co_await node.core().Commit({mutations, {}, 10s});
+    if (!reporter_.Check(outcome.ok(), "a write has failed: {}", outcome.status().message())) {
+      co_return;
+    }
+    oracle_.CheckWrite(start, mutations, required_index, *outcome);
+    for (const BoundName& part : outcome->parts) {
+      reporter_.Trace("{} bound {} {}", node.address(), part.name, part.sequence);
+      if (part.namespace_name == kEngineTable) {
+        sources_.push_back(part);
+      }
+    }
+  }
+
+  Task<> ReadTable(SimNode& node) {
+    const EngineOracle::Start start = oracle_.StartCall();
+    const TimePoint deadline = node.runtime().GetTime() + 5s;
+    NodeCore& core = node.core();
+    if (random_.DrawBool(0.6)) {
+      const Result<VersionedProperties> read = co_await core.GetProperties(kEngineTable, deadline);
+      if (read.ok() || read.code() == StatusCode::kNotFound) {
+        oracle_.CheckProperties(start, read.ok() ? std::optional(*read) : std::nullopt);
+      }
+    } else if (random_.DrawBool(0.6)) {
+      const Result<PartPage> page =
+          co_await core.ListParts(kEngineTable, {.limit = 10'000}, deadline);
+      if (page.ok()) {
+        oracle_.CheckParts(start, page->parts);
+      }
+    } else if (random_.DrawBool(0.7)) {
+      const Result<NamespacePage> page =
+          co_await core.ListNamespaces({.prefix = kEngineTable}, deadline);
+      if (page.ok()) {
+        oracle_.CheckNamespaceListing(start, !page->namespace_names.empty());
+      }
+    } else if (const Result<View> view = co_await core.OpenView({kEngineTable, 1s, 5s});
+               view.ok()) {
+      oracle_.CheckProperties(start, view->properties);
+    }
+  }
+
+  // The first listing gives each shard a leader, which then removes its expired parts.
+  void CheckFinalState() {
+    SimNode& node = *nodes_.front();
+    for (const bool is_last : {false, true}) {
+      const EngineOracle::Start start = oracle_.StartCall();
+      const Result<PartPage> page = node.Run(
+          node.core().ListParts(kEngineTable, {.limit = 10'000}, node.runtime().GetTime() + 60s));
+      if (!reporter_.Check(page.ok(), "the final listing failed: {}", page.status().message())) {
+        return;
+      }
+      oracle_.CheckParts(start, page->parts);
+      for (const PartInfo& part : page->parts) {
+        reporter_.Check(!is_last || part.ttl_ms == 0, "S143: {} has not expired", part.name);
+      }
+      cluster_.scheduler().RunFor(is_last ? 0s : 15s);
+    }
+  }
+
+  RandomSource random_;
+  const size_t key_count_ = random_.DrawOneOf({2, 5, 20});
+  size_t part_count_ = 0;
+  bool is_stopping_ = false;
+  std::vector<BoundName> sources_;  // The parts that a merge may remove.
+  Cluster cluster_;
+  Reporter reporter_;
+  EngineOracle oracle_{reporter_, cluster_.scheduler()};
+  std::vector<SimNode*> nodes_;  // An entry is null while its node restarts.
+  SimNode* store_reader_ = nullptr;
+};
+
+}  // namespace
+
+SeedResult RunEngineScenario(uint64_t seed, bool is_tracing) {
+  return EngineScenario(seed, is_tracing).Run();
+}
+
+}  // namespace deed::sim

@@ -1,0 +1,133 @@
+#include "catalog/properties.h"
+
+#include <utility>
+
+#include "catalog/internal_parts.h"
+#include "runtime/hash.h"
+
+namespace deed {
+namespace {
+
+bool HasProperties(const pb::Properties& stored) {
+  return stored.has_version() && !stored.is_deleted();
+}
+
+// All shards need the same version, and no two operations of a namespace have one id (S48).
+pb::Version CreatePropertyVersion(const pb::Operation& operation, int mutation_index) {
+  const Sha256Digest digest =
+      ComputeSha256(fmt::format("{}{}", operation.operation_id(), operation.mutation_digest()));
+  pb::Version version;
+  version.set_term(mutation_index);
+  version.set_index(ParseBigEndian(ViewBytes(digest).substr(0, 8)));
+  version.set_term_nonce(static_cast<uint32_t>(ParseBigEndian(ViewBytes(digest).substr(8, 4))));
+  return version;
+}
+
+MaybeRefusal CheckPropertyCondition(const pb::Mutation& mutation, const pb::Properties& stored) {
+  const std::string& name = mutation.source_namespace();
+  if (!HasProperties(stored)) {
+    if (mutation.has_if_version() || mutation.type() == pb::Mutation::REQUIRE_PROPERTIES) {
+      return Refusal{pb::Receipt::NOT_FOUND, DescribeAbsentProperties(name, stored)};
+    }
+  } else if (mutation.has_if_version()) {
+    if (mutation.if_version() != FormatVersion(stored.version())) {
+      return Refusal{pb::Receipt::VERSION_MISMATCH,
+                     fmt::format("the properties of namespace {} do not have version {}",
+                                 QuoteText(name), QuoteText(mutation.if_version()))};
+    }
+  } else if (mutation.type() == pb::Mutation::SET_PROPERTIES && !mutation.overwrite()) {
+    return Refusal{pb::Receipt::ALREADY_EXISTS,
+                   fmt::format("namespace {} already has properties", QuoteText(name))};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+pb::Properties EncodeProperties(const NamespaceProperties& properties) {
+  pb::Properties stored;
+  for (const auto& [key, value] : properties.attributes) {
+    pb::Attribute& attribute = *stored.add_attributes();
+    attribute.set_key(key);
+    attribute.set_value(value);
+  }
+  stored.set_max_shard_count(properties.max_shard_count);
+  stored.set_shard_key_delimiter(properties.shard_key_delimiter);
+  return stored;
+}
+
+std::optional<VersionedProperties> DecodeProperties(const pb::Properties& stored) {
+  if (!HasProperties(stored)) {
+    return std::nullopt;
+  }
+  VersionedProperties decoded{FormatVersion(stored.version()),
+                              {{}, stored.max_shard_count(), stored.shard_key_delimiter()}};
+  for (const pb::Attribute& attribute : stored.attributes()) {
+    decoded.properties.attributes.emplace(attribute.key(), attribute.value());
+  }
+  return decoded;
+}
+
+std::string DescribeAbsentProperties(const std::string& namespace_name,
+                                     const pb::Properties& stored) {
+  return fmt::format("namespace {} {}", QuoteText(namespace_name),
+                     stored.is_deleted() ? "is deleted; setting its properties creates it again"
+                                         : "has no properties");
+}
+
+pb::Properties SummarizeProperties(const pb::Properties& stored) {
+  pb::Properties summary;
+  if (stored.has_version()) {
+    *summary.mutable_version() = stored.version();
+  }
+  summary.set_max_shard_count(stored.max_shard_count());
+  summary.set_shard_key_delimiter(stored.shard_key_delimiter());
+  summary.set_is_deleted(stored.is_deleted());
+  summary.set_change_count(stored.change_count());
+  return summary;
+}
+
+void ReplaceProperties(const PartTable& parts, const pb::Properties& properties, Change& change) {
+  DEED_CHECK(change.header.is_relocation() && properties.has_version());
+  if (PartPointer previous = parts.FindResident(kPropertiesPartName)) {
+    change.removed.push_back(std::move(previous));
+  }
+  change.added.push_back(CreateControlPart(kPropertiesPartName, properties));
+}
+
+MaybeRefusal ApplyToProperties(const pb::Operation& operation, int mutation_index, Draft& draft) {
+  const pb::Mutation& mutation = operation.mutations(mutation_index);
+  if (MaybeRefusal refusal = CheckPropertyCondition(mutation, draft.properties());
+      refusal || mutation.type() == pb::Mutation::REQUIRE_PROPERTIES) {
+    return refusal;
+  }
+  const std::string& delimiter = draft.properties().shard_key_delimiter();
+  pb::Properties next = mutation.properties();
+  if (mutation.type() == pb::Mutation::DELETE_NAMESPACE) {
+    next.set_is_deleted(true);
+    next.set_max_shard_count(1);  // After the join, its successor may have another delimiter.
+    next.set_shard_key_delimiter(delimiter);
+  }
+  if (draft.is_split() && next.shard_key_delimiter() != delimiter) {
+    return Refusal{
+        pb::Receipt::DELIMITER_IN_USE,
+        fmt::format(
+            "namespace {} is split by the delimiter {}; set max_shards to 1, and change the "
+            "delimiter after the join",
+            QuoteText(mutation.source_namespace()), QuoteText(delimiter))};
+  }
+  *next.mutable_version() = CreatePropertyVersion(operation, mutation_index);
+  next.set_change_count(draft.properties().change_count() + 1);
+  draft.SetProperties(std::move(next));
+  return std::nullopt;
+}
+
+MaybeRefusal CheckNotDeleted(const std::string& namespace_name, const Draft& draft) {
+  if (!draft.properties().is_deleted()) {
+    return std::nullopt;
+  }
+  return Refusal{pb::Receipt::NOT_FOUND,
+                 DescribeAbsentProperties(namespace_name, draft.properties())};
+}
+
+}  // namespace deed

@@ -1,0 +1,37 @@
+// The properties of a namespace (S141), and the mutations that use them. No I/O.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "catalog/draft.h"
+#include "catalog/refusal.h"
+#include "deed/properties.h"
+#include "format/peer.pb.h"
+
+namespace deed {
+
+// Sets no version.
+pb::Properties EncodeProperties(const NamespaceProperties& properties);
+
+// Returns nullopt if the namespace has no properties or is deleted.
+std::optional<VersionedProperties> DecodeProperties(const pb::Properties& stored);
+
+// Returns the message for a `stored` that DecodeProperties rejects.
+std::string DescribeAbsentProperties(const std::string& namespace_name,
+                                     const pb::Properties& stored);
+
+// Returns `stored` without the attributes, which no condition needs.
+pb::Properties SummarizeProperties(const pb::Properties& stored);
+
+// Makes `change`, which has `is_relocation`, replace the properties among `parts`.
+void ReplaceProperties(const PartTable& parts, const pb::Properties& properties, Change& change);
+
+// Checks the condition of a mutation for which UsesProperties holds, and changes the properties of
+// `draft`. The caller drops the parts of a deletion.
+MaybeRefusal ApplyToProperties(const pb::Operation& operation, int mutation_index, Draft& draft);
+
+// Refuses to bind a name in a deleted namespace.
+MaybeRefusal CheckNotDeleted(const std::string& namespace_name, const Draft& draft);
+
+}  // namespace deed

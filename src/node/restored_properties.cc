@@ -1,0 +1,40 @@
+#include "node/restored_properties.h"
+
+#include <utility>
+
+#include "catalog/properties.h"
+#include "node/node_components.h"
+#include "node/node_core.h"
+#include "runtime/timeout.h"
+
+namespace deed {
+
+Task<Status> RestoreProperties(NodeCore& node, RestoreRequest request, std::string revision) {
+  NodeComponents& components = node.components();
+  const TimePoint deadline = components.runtime.GetTime() + ClampTimeout(request.timeout);
+  DEED_CO_ASSIGN_OR_RETURN(
+      const pb::Properties target,
+      co_await components.sharded_reader.ReadProperties(request.to_namespace, deadline));
+  if (DecodeProperties(target) || IsInternalNamespace(request.to_namespace)) {
+    co_return Status();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(
+      const pb::Properties source,
+      co_await components.revisions.FindProperties(request.namespace_name, revision, deadline));
+  const std::optional<VersionedProperties> restored = DecodeProperties(source);
+  if (!restored && !target.is_deleted()) {
+    co_return Status();
+  }
+  const SetProperties set{request.to_namespace,
+                          restored.value_or(VersionedProperties()).properties};
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                           co_await node.Commit({.mutations = {set}, .timeout = request.timeout}));
+  if (outcome.kind == OutcomeKind::kCommitted || outcome.reason == Reason::kAlreadyExists) {
+    co_return Status();
+  }
+  co_return Status(outcome.kind == OutcomeKind::kRefused ? StatusCode::kPreconditionFailed
+                                                         : StatusCode::kUnavailable,
+                   outcome.message);
+}
+
+}  // namespace deed

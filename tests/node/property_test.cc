@@ -1,0 +1,178 @@
+// Properties, shard keys, TTLs and deletions in split namespaces (S141-S144), on virtual time.
+#include <fmt/core.h>
+
+#include "node/node_components.h"
+#include "service/restore.h"
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class PropertyTest : public ::testing::Test {
+ protected:
+  void StartNodes() {
+    cluster_.default_config().options.max_shard_count = 3;
+    cluster_.default_config().options.split_load = 50;
+    for (const char* server_id : {"n0", "n1", "n2"}) {
+      nodes_.push_back(&cluster_.StartNode(server_id));
+    }
+  }
+
+  sim::SimNode& GetNode() { return *nodes_[0]; }
+  uint64_t GetCounter(const std::string& name) { return cluster_.GetCounters()[name]; }
+
+  static Put CreateMarker(std::string name, std::chrono::milliseconds ttl = {}) {
+    return {.namespace_name = "t", .name = std::move(name), .is_empty = true, .ttl = ttl};
+  }
+
+  // Returns the version.
+  std::string OverwriteProperties(const NamespaceProperties& properties) {
+    const Outcome outcome = Commit(GetNode(), {{SetProperties{"t", properties, {}, true}}});
+    EXPECT_THAT(outcome, IsCommitted());
+    return outcome.parts.empty() ? "" : outcome.parts.front().version;
+  }
+
+  Result<VersionedProperties> GetProperties(sim::SimNode& node) {
+    return node.Run(node.core().GetProperties("t", node.runtime().GetTime() + 30s));
+  }
+
+  void RunLoad() {
+    {
+      const BackgroundLoad load(GetNode(), "t");
+      cluster_.scheduler().RunFor(15s);
+    }
+    cluster_.scheduler().RunFor(5s);
+  }
+
+  const NamespaceProperties properties_{{{"schema", "1"}}, 0, "/"};
+  sim::Cluster cluster_{{.latency = kExpressLatency}};
+  std::vector<sim::SimNode*> nodes_;
+};
+
+TEST_F(PropertyTest, AGuardedInsertWithItsMarkerIsOneRecordInASplitNamespace) {
+  StartNodes();
+  const std::string version = OverwriteProperties(properties_);
+  RunLoad();
+  ASSERT_GT(GetCounter("shard.splits"), 0);
+  const uint64_t commit_count = GetCounter("shard.commits");
+  const uint64_t claim_count = GetCounter("node.id_claims");
+  for (int key = 0; key < 12; ++key) {
+    const Outcome outcome = Commit(
+        GetNode(), {{RequireProperties{"t", version}, CreateMarker(fmt::format("{}/part", key)),
+                     CreateMarker(fmt::format("{}/marker", key))}});
+    EXPECT_THAT(outcome, IsCommitted());
+    EXPECT_EQ(outcome.shard_key_delimiter, "/");
+  }
+  EXPECT_EQ(GetCounter("shard.commits"), commit_count);
+  EXPECT_EQ(GetCounter("node.id_claims"), claim_count);
+}
+
+TEST_F(PropertyTest, EveryShardRefusesAReplacedVersion) {
+  StartNodes();
+  const std::string version = OverwriteProperties(properties_);
+  RunLoad();
+  const std::string new_version = OverwriteProperties({{{"schema", "2"}}, 0, "/"});
+  for (int key = 0; key < 12; ++key) {
+    EXPECT_THAT(Commit(GetNode(), {{CreateMarker(fmt::format("{}/part", key)),
+                                    RequireProperties{"t", version}}}),
+                IsRefused(Reason::kVersionMismatch));
+  }
+  EXPECT_EQ(GetProperties(cluster_.StartNode("reader", NodeMode::kReadOnly))->version, new_version);
+}
+
+TEST_F(PropertyTest, TheDelimiterChangesOnlyAfterAJoin) {
+  cluster_.default_config().tuning.leader.catalog.flush_bytes = 4096;
+  StartNodes();
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_THAT(Commit(GetNode(), {{CreateMarker(fmt::format("{}/part", index))}}), IsCommitted());
+  }
+  RunLoad();
+  EXPECT_THAT(Commit(GetNode(), {{SetProperties{"t", properties_}}}),
+              IsRefused(Reason::kDelimiterInUse));
+  OverwriteProperties({.max_shard_count = 1});
+  RunLoad();
+  ASSERT_EQ(GetCounter("shard.joins"), 1);
+  const uint64_t split_count = GetCounter("shard.splits");
+  OverwriteProperties(properties_);
+  RunLoad();
+  ASSERT_GT(GetCounter("shard.splits"), split_count);
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_TRUE(GetNode().Run(GetNode().core().Resolve({"t", fmt::format("{}/part", index)})).ok());
+  }
+}
+
+TEST_F(PropertyTest, PartsExpireInCatalogRunsAndAfterATakeover) {
+  cluster_.default_config().tuning.leader.catalog.flush_bytes = 4096;
+  StartNodes();
+  std::vector<Mutation> mutations{CreateMarker("kept"), CreateMarker("renewed", 60s)};
+  for (int index = 0; index < 3000; ++index) {
+    mutations.emplace_back(CreateMarker(fmt::format("marker{}", index), 60s));
+  }
+  ASSERT_THAT(Commit(*nodes_[1], {mutations}), IsCommitted());
+  cluster_.scheduler().RunFor(30s);
+  cluster_.CrashNode(*nodes_[1]);
+  Put renewal = CreateMarker("renewed", 60s);
+  renewal.overwrite = true;
+  ASSERT_THAT(Commit(GetNode(), {{renewal}}), IsCommitted());
+  cluster_.scheduler().RunFor(25s);
+  EXPECT_EQ(ListNames(GetNode(), "t").size(), 3002);
+  cluster_.scheduler().RunFor(10s);
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("kept", "renewed"));
+  EXPECT_GT(GetCounter("node.expiry_scans"), 0);
+  cluster_.scheduler().RunFor(30s);
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("kept"));
+}
+
+TEST_F(PropertyTest, AnUnloadedNamespaceIsWokenForAnExpiry) {
+  cluster_.default_config().options.collector.retention = 10s;
+  cluster_.default_config().options.pool_settings.receipt_retention = 120s;
+  nodes_.push_back(&cluster_.StartNode("n0"));
+  ASSERT_THAT(Commit(GetNode(), {{CreateMarker("marker", 600s)}}), IsCommitted());
+  cluster_.scheduler().RunFor(400s);
+  ASSERT_THAT(GetNode().core().GetStatus().led_namespaces, IsEmpty());
+  cluster_.scheduler().RunFor(204s);
+  EXPECT_EQ(GetCounter("node.parts_expired"), 1);
+}
+
+TEST_F(PropertyTest, TheDeletionOfASplitNamespaceIsUndoneWithItsProperties) {
+  StartNodes();
+  OverwriteProperties(properties_);
+  RunLoad();
+  sim::SimNode& node = GetNode();
+  const std::vector<std::string> names = ListNames(node, "t");
+  const Outcome deletion = Commit(node, {{DeleteNamespace{"t"}}});
+  ASSERT_THAT(deletion, IsCommitted());
+  EXPECT_EQ(GetProperties(node).code(), StatusCode::kNotFound);
+  for (int key = 0; key < 12; ++key) {
+    EXPECT_THAT(Commit(node, {{CreateMarker(fmt::format("{}/part", key))}}),
+                IsRefused(Reason::kNotFound));
+  }
+  cluster_.scheduler().RunFor(10s);
+  EXPECT_EQ(GetCounter("shard.joins"), 1);
+  const auto restored =
+      node.Run(RestoreParts(node.runtime(), node.core(), {}, {"t", "t", deletion.operation_id},
+                            kNoDeadline, SourceAccess::kWrite));
+  ASSERT_TRUE(restored.ok()) << restored.status().message();
+  EXPECT_EQ(GetProperties(node)->properties, properties_);
+  EXPECT_EQ(ListNames(node, "t"), names);
+}
+
+TEST_F(PropertyTest, APageOfNamespacesIsFullDespiteDeletedOnes) {
+  StartNodes();
+  sim::SimNode& node = GetNode();
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
+    ASSERT_THAT(Publish(node, name, "part"), IsCommitted());
+  }
+  ASSERT_THAT(Commit(node, {{DeleteNamespace{"a"}, DeleteNamespace{"b"}, DeleteNamespace{"d"}}}),
+              IsCommitted());
+  const Result<NamespacePage> page =
+      node.Run(node.core().ListNamespaces({.limit = 2}, kNoDeadline));
+  EXPECT_THAT(page->namespace_names, ElementsAre("c", "e"));
+  EXPECT_TRUE(page->is_truncated);
+}
+
+}  // namespace
+}  // namespace deed
