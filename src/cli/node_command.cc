@@ -137,7 +137,7 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
   DEED_ASSIGN_OR_RETURN(const auto server_options, GetServerOptions(arguments, credentials));
   DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, OpenNode(options, arguments, signals));
   EventLoop& loop = GetServerHost(*node).loop;
-  loop.Invoke([&] { loop.SetTransferThreadCount(arguments.settings.http_thread_count); });
+  loop.Invoke([&] { loop.SetIoOptions(arguments.settings.io); });
   DEED_ASSIGN_OR_RETURN(const NodeStatus status, node->GetStatus());
   DEED_ASSIGN_OR_RETURN(const auto server, ApiServer::Start(GetServerHost(*node), server_options));
   Json ready = {{"url", server->GetUrl()},

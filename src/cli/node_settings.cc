@@ -55,9 +55,14 @@ void NodeSettings::AddOptions(CLI::App& command) {
       AddSecondsOption(command, "--shutdown-delay", shutdown_delay,
                        "Time after SIGTERM in which only /healthz answers 503"),
       command
-          .add_option("--http-threads", http_thread_count,
-                      "Most threads for TLS handshakes and for sending large bodies over TLS")
+          .add_option("--http-threads", io.thread_count,
+                      "Most I/O threads, and most threads for handshakes and large bodies")
           ->transform(RequireInteger(1, kMaxHttpThreadCount))
+          ->capture_default_str(),
+      command
+          .add_option("--io-threshold", io.busy_percent,
+                      "Percent of one core above which the node uses its I/O threads")
+          ->transform(RequireInteger(0, kMaxHttpThreadCount * 100))
           ->capture_default_str(),
   };
 }

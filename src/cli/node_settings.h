@@ -21,7 +21,7 @@ struct NodeSettings {
   CollectorOptions collector;
   uint64_t buffer_limit_bytes = NodeOptions().buffer_limit_bytes;
   uint64_t cache_limit_bytes = NodeOptions().cache_limit_bytes;
-  size_t http_thread_count = EventLoop::kDefaultTransferThreadCount;
+  IoOptions io;
   uint32_t max_shard_count = NodeOptions().max_shard_count;
   uint32_t split_load = NodeOptions().split_load;
   std::chrono::milliseconds join_delay = NodeOptions().join_delay;

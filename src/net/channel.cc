@@ -106,11 +106,15 @@ Result<bool> Channel::AdvanceHandshake() {
   return return_value == 1;
 }
 
+bool Channel::MayHaveInput() const {
+  return !is_drained_ || (tls_ && SSL_has_pending(tls_.get()) != 0);
+}
+
 Result<size_t> Channel::TryRead(std::span<char> output) {
   if (!tls_) {
     return Receive(output);
   }
-  if (is_drained_ && SSL_has_pending(tls_.get()) == 0) {
+  if (!MayHaveInput()) {
     return 0;
   }
   ClearTlsErrors();

@@ -33,6 +33,8 @@ class Channel {
   // Fails with kMisconfigured for a rejected certificate.
   Result<bool> AdvanceHandshake();
 
+  // Returns false if TryRead would certainly return 0.
+  bool MayHaveInput() const;
   // Returns 0 if no byte is available.
   Result<size_t> TryRead(std::span<char> output);
   // After a read has emptied the socket, none is tried until this call.

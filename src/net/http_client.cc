@@ -31,6 +31,9 @@ constexpr Duration kMaxCountedHandshakeTime = 100ms;
 constexpr size_t kMaxCheckedCallCount = 8;
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 250ms;
+// Such a request fits in TCP's initial window. It is first polled after most have ended.
+constexpr size_t kMaxSmallRequestBytes = size_t{14} << 10;
+constexpr Duration kSmallRequestPollDelay = 100ms;
 
 // Each call holds one of `max_connection_count` slots, granted in FIFO order. A spare connection
 // (idle, or busy with an abandoned request) holds none, but counts toward the same limit.
@@ -62,6 +65,7 @@ class ConnectionPool {
     if (!call.has_slot || now >= deadline) {
       co_return MakeError(StatusCode::kUnavailable, "timeout before the request was sent");
     }
+    const bool is_small = request.size() <= kMaxSmallRequestBytes;
     call.result = call.connection->StartExchange(std::move(request), is_head_request);
     if (call.is_handshake_counted) {
       co_await call.result.RunUntilReady(
@@ -69,7 +73,7 @@ class ConnectionPool {
       EndHandshake(call);
       GrantSlots();
     }
-    if (!co_await (progress != nullptr ? WaitWhileProgressing(call, *progress, deadline)
+    if (!co_await (progress != nullptr ? WaitWhileProgressing(call, *progress, is_small, deadline)
                                        : call.result.Wait(deadline))) {
       co_return MakeError(StatusCode::kUnavailable, "timeout before the response was complete");
     }
@@ -121,22 +125,25 @@ class ConnectionPool {
 
   // Polls, because the kernel reports no event when the peer acknowledges buffered bytes.
   Task<bool> WaitWhileProgressing(const Call& call, TransferProgress& progress,
-                                  TimePoint deadline) {
+                                  bool is_small_request, TimePoint deadline) {
     const TimePoint start_time = origin_.loop.GetTime();
+    bool is_poll_delayed = is_small_request;
     bool is_awaiting_response = false;
     for (TimePoint now = start_time; now < std::min(deadline, progress.GetTimeoutTime());) {
       const Duration interval =
-          std::clamp((now - start_time) / 8, kMinPollInterval, kMaxPollInterval);
+          is_poll_delayed ? kSmallRequestPollDelay
+                          : std::clamp((now - start_time) / 8, kMinPollInterval, kMaxPollInterval);
       if (!call.result.IsReady()) {
         co_await call.result.RunUntilReady(call.connection->WaitForResponseHead(
-            std::min(deadline, is_awaiting_response ? progress.GetTimeoutTime() : now + interval)));
+            std::min({deadline, progress.GetTimeoutTime(),
+                      is_awaiting_response ? kNoDeadline : now + interval})));
       }
       if (call.result.IsReady()) {
         co_return true;
       }
-      is_awaiting_response = call.connection->IsAwaitingResponse();
-      call.connection->RecordProgress(progress);
       now = origin_.loop.GetTime();
+      is_awaiting_response = call.connection->RecordProgress(
+          progress, std::exchange(is_poll_delayed, false) ? start_time : now);
     }
     co_return false;
   }

@@ -32,15 +32,20 @@ Future<Result<HttpResponse>> HttpClientConnection::StartExchange(Cord request,
   return result;
 }
 
-void HttpClientConnection::RecordProgress(TransferProgress& progress) {
-  if (initial_byte_count_ && stream_ != nullptr) {
-    const uint64_t byte_count = stream_->GetByteCount() - *initial_byte_count_;
-    const uint64_t unacknowledged_bytes =
-        std::min(byte_count, stream_->GetSocket().GetUnacknowledgedBytes());
-    progress.Record(origin_.loop.GetTime(), byte_count - unacknowledged_bytes,
-                    unacknowledged_bytes > 0 || has_response_head_);
-    overdue_time_ = std::max(overdue_time_, progress.GetStallTime(kOverdueTime));
+bool HttpClientConnection::RecordProgress(TransferProgress& progress,
+                                          TimePoint acknowledgement_time) {
+  if (!initial_byte_count_ || stream_ == nullptr) {
+    return false;
   }
+  const uint64_t byte_count = stream_->GetByteCount() - *initial_byte_count_;
+  const uint64_t unacknowledged_bytes =
+      std::min(byte_count, stream_->GetSocket().GetUnacknowledgedBytes());
+  const bool is_mid_body = unacknowledged_bytes > 0 || has_response_head_;
+  const bool is_awaiting_response = is_busy_ && is_request_written_ && !is_mid_body;
+  progress.Record(is_awaiting_response ? acknowledgement_time : origin_.loop.GetTime(),
+                  byte_count - unacknowledged_bytes, is_mid_body);
+  overdue_time_ = std::max(overdue_time_, progress.GetStallTime(kOverdueTime));
+  return is_awaiting_response;
 }
 
 bool HttpClientConnection::IsAwaitingResponse() const {

@@ -47,8 +47,9 @@ class HttpClientConnection {
   // Prevents the request from being sent if the connection is not yet established.
   void Abandon() { is_abandoned_ = true; }
 
-  // Records the bytes of the present exchange that the server has acknowledged or sent.
-  void RecordProgress(TransferProgress& progress);
+  // Records the bytes of the present exchange that the server has acknowledged or sent, and
+  // returns IsAwaitingResponse. If that is true, the progress counts as of `acknowledgement_time`.
+  bool RecordProgress(TransferProgress& progress, TimePoint acknowledgement_time);
 
   // Returns true if the server has acknowledged the whole request, and has not begun to respond.
   bool IsAwaitingResponse() const;

@@ -1,6 +1,9 @@
 #include "net/peer_channel.h"
 
 #include <algorithm>
+#include <array>
+#include <map>
+#include <optional>
 #include <utility>
 
 #include "base/errors.h"
@@ -15,6 +18,8 @@ constexpr size_t kMaxPartialMessageCount = 4;
 constexpr size_t kMaxSmallQueueBytes = size_t{64} << 20;
 constexpr size_t kMaxLargeQueueBytes = 2 * kMaxPeerMessageBytes;
 constexpr size_t kEntryOverheadBytes = 128;
+// A step on an I/O thread takes an iteration of the loop, so this bounds a connection's throughput.
+constexpr size_t kPeerStepBytes = size_t{256} << 10;
 
 }  // namespace
 
@@ -45,10 +50,13 @@ void PeerWriter::Cancel(CallId call_id) {
 Task<Status> PeerWriter::Run(Stream& stream) {
   while (true) {
     Cord batch;
-    while (!small_queue_.entries.empty() && batch.size() < kPeerFragmentBytes) {
+    const size_t max_bytes = stream.IsLoopBusy() ? kPeerStepBytes : kPeerFragmentBytes;
+    while (!small_queue_.entries.empty() && batch.size() < max_bytes) {
       TakeFrame(small_queue_, batch);
     }
-    if (!large_queue_.entries.empty()) {
+    for (bool is_first = true;
+         !large_queue_.entries.empty() && (is_first || batch.size() < max_bytes);
+         is_first = false) {
       TakeFrame(large_queue_, batch);
     }
     if (batch.empty()) {
@@ -77,32 +85,88 @@ void PeerWriter::TakeFrame(Queue& queue, Cord& batch) {
   }
 }
 
-Task<Result<PeerMessage>> PeerReader::ReadMessage() {
-  while (true) {
-    while (stream_.GetInput().size() < kFrameHeaderBytes) {
-      DEED_CO_RETURN_IF_ERROR(co_await stream_.ReadMoreInput());
+class PeerReader::FrameReceiver final : public Receiver {
+ public:
+  Result<State> ReceiveFrom(Channel& channel) override {
+    State state = State::kComplete;
+    for (const uint64_t end = channel.GetByteCount() + kPeerStepBytes;
+         state != State::kNeedsInput && channel.GetByteCount() < end;) {
+      DEED_ASSIGN_OR_RETURN(state,
+                            fragment_ ? ReadFragment(channel, *fragment_) : ReadHeader(channel));
     }
-    const std::string_view header = stream_.GetInput();
-    PeerMessage message{.type = static_cast<PeerMessageType>(header[0]),
-                        .call_id = CallId{ParseBigEndian(header.substr(2, 8))}};
-    const bool is_last = header[1] != 0;
-    const size_t size = ParseBigEndian(header.substr(10, 4));
-    stream_.ConsumeInput(kFrameHeaderBytes);
-    if (auto partial = partial_payloads_.extract(message.call_id)) {
-      message.payload = std::move(partial.mapped());
+    if (!messages_.empty()) {
+      return State::kComplete;
     }
-    if (size > kPeerFragmentBytes || message.payload.size() + size > kMaxPeerMessageBytes ||
-        (!is_last && partial_payloads_.size() == kMaxPartialMessageCount)) {
-      co_return MakeError(StatusCode::kUnavailable, "frame of {} bytes violates the peer protocol",
-                          size);
-    }
-    DEED_CO_ASSIGN_OR_RETURN(Cord fragment, co_await stream_.ReadExactly(size));
-    message.payload.Append(std::move(fragment));
-    if (is_last) {
-      co_return message;
-    }
-    partial_payloads_.emplace(message.call_id, std::move(message.payload));
+    return state == State::kNeedsInput ? state : State::kLimitReached;
   }
+
+  std::deque<PeerMessage>& messages() { return messages_; }
+
+ private:
+  std::string_view GetHeader() const { return {header_.data(), header_.size()}; }
+  bool IsLastFragment() const { return header_[1] != 0; }
+
+  Result<State> ReadHeader(Channel& channel) {
+    while (header_size_ < header_.size()) {
+      DEED_ASSIGN_OR_RETURN(const size_t size,
+                            channel.TryRead(std::span(header_).subspan(header_size_)));
+      if (size == 0) {
+        return State::kNeedsInput;
+      }
+      header_size_ += size;
+    }
+    header_size_ = 0;
+    message_ = {.type = static_cast<PeerMessageType>(header_[0]),
+                .call_id = CallId{ParseBigEndian(GetHeader().substr(2, 8))}};
+    const size_t size = ParseBigEndian(GetHeader().substr(10, 4));
+    if (auto partial = partial_payloads_.extract(message_.call_id)) {
+      message_.payload = std::move(partial.mapped());
+    }
+    if (size > kPeerFragmentBytes || message_.payload.size() + size > kMaxPeerMessageBytes ||
+        (!IsLastFragment() && partial_payloads_.size() == kMaxPartialMessageCount)) {
+      return MakeError(StatusCode::kUnavailable, "frame of {} bytes violates the peer protocol",
+                       size);
+    }
+    return ReadFragment(channel, fragment_.emplace(size));  // An empty one needs no input.
+  }
+
+  Result<State> ReadFragment(Channel& channel, BlockReceiver& fragment) {
+    DEED_ASSIGN_OR_RETURN(const State state, fragment.ReceiveFrom(channel));
+    if (state != State::kComplete) {
+      return state;
+    }
+    message_.payload.Append(fragment.TakeBlock());
+    fragment_.reset();
+    if (IsLastFragment()) {
+      messages_.push_back(std::move(message_));
+    } else {
+      partial_payloads_.emplace(message_.call_id, std::move(message_.payload));
+    }
+    return state;
+  }
+
+  std::array<char, kFrameHeaderBytes> header_{};
+  size_t header_size_ = 0;
+  PeerMessage message_;
+  std::optional<BlockReceiver> fragment_;  // Unset while a header is incomplete.
+  std::map<CallId, Cord> partial_payloads_;
+  std::deque<PeerMessage> messages_;
+};
+
+PeerReader::PeerReader(Stream& stream)
+    : stream_(stream), receiver_(std::make_shared<FrameReceiver>()) {}
+
+Task<Result<PeerMessage>> PeerReader::ReadMessage() {
+  std::deque<PeerMessage>& messages = receiver_->messages();
+  if (messages.empty() && error_.ok()) {
+    error_ = co_await stream_.Receive(receiver_);
+  }
+  if (messages.empty()) {
+    co_return error_;
+  }
+  PeerMessage message = std::move(messages.front());
+  messages.pop_front();
+  co_return message;
 }
 
 }  // namespace deed

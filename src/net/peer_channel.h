@@ -6,7 +6,7 @@
 
 #include <cstdint>
 #include <deque>
-#include <map>
+#include <memory>
 
 #include "net/stream.h"
 
@@ -62,16 +62,20 @@ class PeerWriter {
   Condition message_added_;
 };
 
-// Reassembles the messages of one connection.
+// Reassembles the messages of one connection, all that have arrived in one step.
 class PeerReader {
  public:
-  explicit PeerReader(Stream& stream) : stream_(stream) {}
+  explicit PeerReader(Stream& stream);
 
+  // After a cancellation, the reader can only be destroyed.
   Task<Result<PeerMessage>> ReadMessage();
 
  private:
+  class FrameReceiver;
+
   Stream& stream_;
-  std::map<CallId, Cord> partial_payloads_;
+  std::shared_ptr<FrameReceiver> receiver_;
+  Status error_;  // It follows the messages that `receiver_` still has.
 };
 
 }  // namespace deed

@@ -4,7 +4,6 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
-#include <array>
 #include <tuple>
 
 #include "base/errors.h"
@@ -14,7 +13,6 @@ namespace deed {
 namespace {
 
 constexpr Duration kStalledWriteDelay = 1s;
-constexpr size_t kInputReadBytes = size_t{16} << 10;
 constexpr size_t kMaxIdleInputCapacityBytes = 2048;
 constexpr size_t kMaxBlockBytes = size_t{4} << 20;
 // Between two jobs of a write, the stream can read, and the thread serves other streams.
@@ -24,6 +22,12 @@ constexpr size_t kYieldIntervalBytes = size_t{1} << 20;
 constexpr size_t kSystemCallCostBytes = size_t{16} << 10;
 // Lets a peer that was slow for long recover within a few seconds.
 constexpr Duration kMaxAccumulatedLag = 3s;
+// A larger transfer would delay the other jobs of an I/O thread.
+constexpr size_t kMaxIoStepBytes = size_t{384} << 10;
+
+WorkerKind SelectWorkerKind(size_t size) {
+  return size <= kMaxIoStepBytes ? WorkerKind::kIo : WorkerKind::kTransfer;
+}
 
 }  // namespace
 
@@ -36,21 +40,36 @@ Stream::Stream(EventLoop& loop, Socket socket)
 }
 
 template <typename Work>
-Task<std::invoke_result_t<Work, Channel&>> Stream::OffloadChannel(Work work) {
-  using T = std::invoke_result_t<Work, Channel&>;
-  DEED_CHECK(!std::exchange(shared_->is_offloaded, true));
-  const Future<T> future;
-  auto result = std::make_shared<std::optional<T>>();
-  auto run_work = [result, channel = &channel_, work = std::move(work)]() mutable {
-    result->emplace(work(*channel));
+Task<std::invoke_result_t<Work, Channel&>> Stream::OffloadChannel(WorkerKind kind, Work work) {
+  struct Job {
+    Work work;
+    std::shared_ptr<SharedState> shared;
+    std::optional<std::invoke_result_t<Work, Channel&>> result = std::nullopt;
+    Condition ended = {};
   };
+  DEED_CHECK(!std::exchange(shared_->is_offloaded, true));
+  const auto job = std::make_shared<Job>(std::move(work), shared_);
   // The writer resumes first, so that a complete write has ended when its response is read.
-  loop_.OffloadTo(WorkerKind::kTransfer, std::move(run_work), [result, future, shared = shared_] {
-    shared->is_offloaded = false;
-    future.Set(std::move(result->value()));
-    shared->offload_ended.NotifyAll();
-  });
-  co_return co_await future.Take();
+  loop_.OffloadTo(
+      kind, [&running = *job] { running.result.emplace(running.work(running.shared->channel)); },
+      [job] {
+        job->shared->is_offloaded = false;
+        job->ended.NotifyAll();
+        job->shared->offload_ended.NotifyAll();
+      });
+  co_await job->ended.Wait();
+  co_return *std::move(job->result);  // NOLINT(bugprone-unchecked-optional-access)
+}
+
+Task<> Stream::WaitForChannel() {
+  if (!shared_->is_offloaded) {
+    co_await SleepUntil(TimePoint::min());  // The other waiter was notified, and runs first.
+  }
+  ++channel_waiter_count_;
+  const absl::Cleanup end_wait = [this] { --channel_waiter_count_; };
+  while (shared_->is_offloaded) {
+    co_await shared_->offload_ended.Wait();
+  }
 }
 
 Duration Stream::GetLag(TimePoint now) const {
@@ -75,56 +94,92 @@ void Stream::ConsumeInput(size_t size) {
   }
 }
 
-Task<Status> Stream::ReadMoreInput(std::optional<TimePoint> deadline) {
-  if (RecordTransfer()) {
-    co_await SleepUntil(TimePoint::min());
-  }
-  while (true) {
-    thread_local std::array<char, kInputReadBytes> scratch;
-    DEED_CO_ASSIGN_OR_RETURN(const size_t size, TryRead(scratch));
-    if (size > 0) {
-      input_.erase(0, std::exchange(input_offset_, 0));
-      input_.append(scratch.data(), size);
-      co_return Status();
-    }
-    DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(watch_.readable(), deadline));
+void Stream::MoveReceivedToInput() {
+  std::string& text = shared_->received.text;
+  if (input_.empty()) {
+    input_.swap(text);
+  } else if (!text.empty()) {
+    input_.erase(0, std::exchange(input_offset_, 0));
+    input_ += std::exchange(text, {});
   }
 }
 
+Task<Status> Stream::ReadMoreInput(std::optional<TimePoint> deadline) {
+  if (shared_->is_offloaded) {
+    co_await WaitForChannel();
+  }
+  if (shared_->received.text.empty()) {
+    DEED_CO_RETURN_IF_ERROR(
+        co_await Receive({shared_, &shared_->received}, WorkerKind::kIo, deadline));
+  }
+  MoveReceivedToInput();
+  co_return Status();
+}
+
 Task<Result<Cord>> Stream::ReadExactly(size_t size) {
+  if (shared_->is_offloaded) {
+    co_await WaitForChannel();
+  }
+  MoveReceivedToInput();
   Cord bytes;
   while (bytes.size() < size) {
     const size_t block_size = std::min(size - bytes.size(), kMaxBlockBytes);
-    auto block = std::make_unique_for_overwrite<char[]>(block_size);  // NOLINT(*-c-arrays)
-    size_t offset = GetInput().copy(block.get(), block_size);
-    ConsumeInput(offset);
-    while (offset < block_size) {
-      DEED_CO_ASSIGN_OR_RETURN(const size_t read_size,
-                               TryRead({block.get() + offset, block_size - offset}));
-      offset += read_size;
-      if (read_size == 0) {
-        DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(watch_.readable()));
-      } else if (RecordTransfer()) {
-        co_await SleepUntil(TimePoint::min());
-      }
+    const WorkerKind kind = SelectWorkerKind(block_size);
+    const auto block =
+        std::make_shared<BlockReceiver>(block_size, /*reads_ahead=*/kind == WorkerKind::kIo);
+    ConsumeInput(block->AppendPrefix(GetInput()));
+    if (!block->IsComplete()) {
+      DEED_CO_RETURN_IF_ERROR(co_await Receive(block, kind));
+      input_ += block->GetSurplus();
     }
-    const absl::string_view view(block.get(), block_size);
-    bytes.Append(absl::MakeCordFromExternal(view, [owner = std::move(block)] {}));
+    bytes.Append(block->TakeBlock());
   }
   co_return bytes;
 }
 
+Task<Status> Stream::Receive(std::shared_ptr<Receiver> receiver, WorkerKind kind,
+                             std::optional<TimePoint> deadline) {
+  while (true) {
+    if (RecordTransfer()) {
+      co_await SleepUntil(TimePoint::min());
+    }
+    if (IsChannelContended()) {
+      co_await WaitForChannel();
+    }
+    ConsumeReadEvent();
+    Result<Receiver::State> state = Receiver::State::kNeedsInput;
+    if (channel_.MayHaveInput()) {
+      // The writer may offload the channel again before this Task resumes.
+      const auto read = [receiver](Channel& channel) {
+        Result<Receiver::State> result = receiver->ReceiveFrom(channel);
+        return std::pair(std::move(result), channel.is_at_end());
+      };
+      std::tie(state, is_at_end_) =
+          loop_.is_busy() ? co_await OffloadChannel(kind, read) : read(channel_);
+    }
+    if (!state.ok() || *state == Receiver::State::kComplete) {
+      co_return state.status();
+    }
+    if (*state == Receiver::State::kNeedsInput) {
+      DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(watch_.readable(), deadline));
+    }
+  }
+}
+
 bool Stream::IsOpenAndIdle() {
-  std::array<char, 1> byte{};
-  const Result<size_t> size = TryRead(byte);
-  return size.ok() && *size == 0 && GetInput().empty();
+  if (shared_->is_offloaded) {
+    return false;
+  }
+  ConsumeReadEvent();
+  const Result<Receiver::State> state = shared_->received.ReceiveFrom(channel_);
+  return state.ok() && *state == Receiver::State::kNeedsInput && GetInput().empty();
 }
 
 Task<Status> Stream::RunHandshake() {
   while (true) {
     ConsumeReadEvent();
     const Result<bool> is_complete =
-        co_await OffloadChannel(std::mem_fn(&Channel::AdvanceHandshake));
+        co_await OffloadChannel(WorkerKind::kTransfer, std::mem_fn(&Channel::AdvanceHandshake));
     const Status send_error = co_await Write({});  // After an error, this is the alert.
     DEED_CO_RETURN_IF_ERROR(is_complete.status());
     if (*is_complete || !send_error.ok()) {
@@ -135,13 +190,16 @@ Task<Status> Stream::RunHandshake() {
 }
 
 Task<Status> Stream::Write(Cord bytes, std::function<void(size_t)> on_stall) {
-  DEED_CHECK(!shared_->is_offloaded);
-  const bool is_offloaded = channel_.tls() != nullptr && bytes.size() >= kMinOffloadedBytes;
+  const bool is_large = channel_.tls() != nullptr && bytes.size() >= kMinOffloadedBytes;
   while (true) {
+    if (IsChannelContended()) {
+      co_await WaitForChannel();
+    }
+    const bool is_offloaded = is_large || loop_.is_busy();
     watch_.writable().is_set = false;
-    DEED_CO_ASSIGN_OR_RETURN(const Channel::SendResult result,
-                             is_offloaded ? co_await SendOnTransferThread(bytes)
-                                          : channel_.TrySend(bytes, kYieldIntervalBytes));
+    DEED_CO_ASSIGN_OR_RETURN(
+        const Channel::SendResult result,
+        is_offloaded ? co_await SendOnWorker(bytes) : channel_.TrySend(bytes, kYieldIntervalBytes));
     const bool should_yield = RecordTransfer();
     if (result == Channel::SendResult::kComplete && (is_offloaded || !should_yield)) {
       co_return Status();
@@ -182,10 +240,11 @@ size_t Stream::TryWrite(std::string_view bytes) {
   return bytes.size() - unsent.size();
 }
 
-Task<Result<Channel::SendResult>> Stream::SendOnTransferThread(Cord& bytes) {
-  loop_.Count<"net.transfer_jobs">();
+Task<Result<Channel::SendResult>> Stream::SendOnWorker(Cord& bytes) {
+  const WorkerKind kind = SelectWorkerKind(bytes.size());
+  loop_.Count<"net.transfer_jobs">(kind == WorkerKind::kTransfer ? 1 : 0);
   auto [result, unsent_bytes] =
-      co_await OffloadChannel([unsent = std::move(bytes)](Channel& channel) mutable {
+      co_await OffloadChannel(kind, [unsent = std::move(bytes)](Channel& channel) mutable {
         Result<Channel::SendResult> send_result = channel.TrySend(unsent, kMaxBytesPerJob);
         return std::pair(std::move(send_result), std::move(unsent));
       });
@@ -211,9 +270,6 @@ Task<Status> Stream::WaitUntilReady(DescriptorWatch::Readiness& readiness,
     }
     cost_since_yield_bytes_ = 0;
   }
-  while (shared_->is_offloaded) {
-    co_await shared_->offload_ended.Wait();
-  }
   co_return Status();
 }
 
@@ -234,17 +290,6 @@ void Stream::ConsumeReadEvent() {
   if (std::exchange(watch_.readable().is_set, watch_.is_hung_up())) {
     channel_.MarkReadable();
   }
-}
-
-Result<size_t> Stream::TryRead(std::span<char> output) {
-  if (shared_->is_offloaded) {
-    watch_.readable().is_set = true;  // The session may hold input, for which no event would come.
-    return 0;
-  }
-  ConsumeReadEvent();
-  Result<size_t> size = channel_.TryRead(output);
-  is_at_end_ = channel_.is_at_end();
-  return size;
 }
 
 }  // namespace deed

@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "deed/status.h"
 #include "net/channel.h"
+#include "net/receiver.h"
 #include "runtime/condition.h"
 #include "runtime/event_loop.h"
 #include "runtime/poller.h"
@@ -20,16 +21,17 @@
 namespace deed {
 
 // The loop only reports readiness, and each transfer is a non-blocking call of the Task itself, or
-// of a transfer thread that shares the Channel. So a Task may be cancelled at any co_await. One
-// reader and one writer may run at the same time. A cancelled ReadExactly, Write or RunHandshake
-// loses its position, after which the stream can only be closed. All errors are kUnavailable unless
-// stated otherwise.
+// of a worker thread that shares the Channel while the loop is busy. So a Task may be cancelled at
+// any co_await. One reader and one writer may run at the same time. A cancelled ReadExactly, Write
+// or RunHandshake loses its position, after which the stream can only be closed. All errors are
+// kUnavailable unless stated otherwise.
 class Stream {
  public:
   static constexpr int64_t kMinBytesPerSecond = int64_t{256} << 10;
 
-  // Under TLS, a transfer thread encrypts and sends a write of this size. A smaller one occupies
-  // the loop for less than half a millisecond, and would not repay two wake-ups.
+  // Under TLS, a transfer thread encrypts and sends a write of this size also for a loop that
+  // is not busy. A smaller one occupies the loop for less than half a millisecond, and would not
+  // repay two wake-ups.
   static constexpr size_t kMinOffloadedBytes = size_t{1} << 20;
 
   // `socket` is connected.
@@ -60,6 +62,10 @@ class Stream {
   Task<Status> ReadMoreInput(std::optional<TimePoint> deadline = std::nullopt);
   // Consumes `size` bytes. Those that are not yet in the input are read into their final memory.
   Task<Result<Cord>> ReadExactly(size_t size);
+  // Runs `receiver` until it is complete, on a thread of `kind` if the loop is busy. It bypasses
+  // the input. A `deadline` replaces the idle timeout.
+  Task<Status> Receive(std::shared_ptr<Receiver> receiver, WorkerKind kind = WorkerKind::kIo,
+                       std::optional<TimePoint> deadline = std::nullopt);
   // Returns true if a read failed because the peer closed the connection without a reset.
   bool IsAtEnd() const { return is_at_end_; }
   // Returns true if the loop has seen the peer close its side. Input may still be unread.
@@ -83,32 +89,35 @@ class Stream {
   // Returns the sum of the bytes that were written to the socket and read from it.
   uint64_t GetByteCount() const { return channel_.GetByteCount(); }
 
+  bool IsLoopBusy() const { return loop_.is_busy(); }
   const Socket& GetSocket() const { return channel_.socket(); }
-  // Returns null without TLS, and while a transfer thread uses the session.
+  // Returns null without TLS, and while a worker thread uses the session.
   SSL* GetTls() const { return shared_->is_offloaded ? nullptr : channel_.tls(); }
 
  private:
-  // Outlives the stream while a transfer thread uses it.
+  // Outlives the stream while a worker thread uses it.
   struct SharedState {
     Channel channel;
     bool is_offloaded = false;
     Condition offload_ended;
+    TextReceiver received;  // Keeps the bytes of a cancelled ReadMoreInput.
   };
 
-  // Returns the result of `work`, which runs on a transfer thread with the channel.
+  // Returns the result of `work`, which runs on a thread of `kind` with the channel.
   template <typename Work>
-  Task<std::invoke_result_t<Work, Channel&>> OffloadChannel(Work work);
-  Task<Result<Channel::SendResult>> SendOnTransferThread(Cord& bytes);
+  Task<std::invoke_result_t<Work, Channel&>> OffloadChannel(WorkerKind kind, Work work);
+  Task<Result<Channel::SendResult>> SendOnWorker(Cord& bytes);
   Task<Status> WaitOrDiscard(Cord& bytes, std::function<void(size_t)>& on_stall);
   Task<> DiscardWriteAfterDelay();
-  // Waits also for the end of an offload.
+  // The reader and the writer alternate, so that neither keeps the channel on a worker forever.
+  bool IsChannelContended() const { return shared_->is_offloaded || channel_waiter_count_ > 0; }
+  Task<> WaitForChannel();
   Task<Status> WaitUntilReady(DescriptorWatch::Readiness& readiness,
                               std::optional<TimePoint> deadline = std::nullopt);
   // Returns true if the caller should yield.
   bool RecordTransfer();
   void ConsumeReadEvent();
-  // Returns 0 if the call would block.
-  Result<size_t> TryRead(std::span<char> output);
+  void MoveReceivedToInput();
 
   EventLoop& loop_;
   const std::shared_ptr<SharedState> shared_;
@@ -123,6 +132,7 @@ class Stream {
   size_t input_offset_ = 0;
   uint64_t recorded_byte_count_ = 0;
   size_t cost_since_yield_bytes_ = 0;
+  int channel_waiter_count_ = 0;
   bool is_at_end_ = false;
 };
 

@@ -1,8 +1,10 @@
 #include "runtime/event_loop.h"
 
+#include <sched.h>
 #include <sys/random.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <cerrno>
 #include <mutex>
@@ -17,20 +19,65 @@
 #include "runtime/worker_pool.h"
 
 namespace deed {
+namespace {
+
+constexpr Duration kLoadInterval = 40ms;
+constexpr size_t kIoJobsPerThread = 16;
+
+bool HasSeveralCores() {
+  cpu_set_t cores;
+  return sched_getaffinity(/*pid=*/0, sizeof(cores), &cores) != 0 || CPU_COUNT(&cores) > 1;
+}
+
+Duration ReadClock(clockid_t clock) {
+  timespec time{};
+  DEED_CHECK(clock_gettime(clock, &time) == 0);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
 
 struct EventLoop::State {
   WorkerPool& GetWorkers(WorkerKind kind) { return workers.at(std::to_underlying(kind)); }
 
+  // Requires `mutex`. Returns true if the caller must interrupt the poller.
+  bool Enqueue(WorkerPool::Job function) {
+    posted_functions.push_back(std::move(function));
+    return std::exchange(is_waiting, false);
+  }
+
+  // Runs on a worker. The loop outlives its workers, so the system call needs no lock.
+  void FinishJob(WorkerKind kind, WorkerPool::Job on_done) {
+    if (kind == WorkerKind::kIo || kind == WorkerKind::kTransfer) {
+      thread_local Duration recorded_time{};
+      const Duration time = ReadClock(CLOCK_THREAD_CPUTIME_ID);
+      io_cpu_time_ns += (time - std::exchange(recorded_time, time)).count();
+    }
+    std::unique_lock lock(mutex);
+    if (Enqueue(std::move(on_done))) {
+      lock.unlock();
+      poller.Interrupt();
+    }
+  }
+
   Poller poller;
   TimePoint wakeup_time = kNoDeadline;
   bool is_stopped = false;
-  std::mutex mutex;
-  std::vector<std::move_only_function<void()>> posted_functions;  // Guarded by `mutex`.
-  std::array<WorkerPool, 3> workers = {
-      WorkerPool(std::clamp(std::thread::hardware_concurrency(), 2U, 8U), /*idle_timeout=*/1s),
-      WorkerPool(kDefaultTransferThreadCount, /*idle_timeout=*/5s),
-      WorkerPool(/*max_thread_count=*/4, /*idle_timeout=*/1s)};
+  IoOptions io_options;
+  TimePoint measurement_time;
+  Duration measured_cpu_time{};
+  std::vector<WorkerPool::Job> unposted_io_jobs;
+  std::vector<WorkerPool::Job> running_functions;
   std::mt19937_64 generator;
+  std::atomic<int64_t> io_cpu_time_ns = 0;
+  std::mutex mutex;  // Guards the next two members.
+  std::vector<WorkerPool::Job> posted_functions;
+  bool is_waiting = false;
+  std::array<WorkerPool, 4> workers = {
+      WorkerPool(std::clamp(std::thread::hardware_concurrency(), 2U, 8U), /*idle_timeout=*/1s),
+      WorkerPool(io_options.thread_count, /*idle_timeout=*/5s),
+      WorkerPool(/*max_thread_count=*/4, /*idle_timeout=*/1s),
+      WorkerPool(io_options.thread_count, /*idle_timeout=*/5s, kIoJobsPerThread)};
   std::thread thread;
 };
 
@@ -54,6 +101,7 @@ EventLoop::EventLoop() : state_(std::make_unique<State>()) {
 EventLoop::~EventLoop() {
   Post([this] {
     blocking_tasks_.CancelAll();
+    FlushIoJobs();
     std::ranges::for_each(state_->workers, &WorkerPool::Join);
     state_->is_stopped = true;
   });
@@ -62,11 +110,7 @@ EventLoop::~EventLoop() {
 
 TimePoint EventLoop::GetTime() { return std::chrono::steady_clock::now(); }
 
-TimePoint EventLoop::GetRawTime() {
-  timespec time{};
-  DEED_CHECK(clock_gettime(CLOCK_MONOTONIC_RAW, &time) == 0);
-  return TimePoint(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
-}
+TimePoint EventLoop::GetRawTime() { return TimePoint(ReadClock(CLOCK_MONOTONIC_RAW)); }
 
 uint64_t EventLoop::GetWallTimeMs() {
   return std::chrono::system_clock::now().time_since_epoch() / 1ms;
@@ -89,16 +133,34 @@ void EventLoop::Offload(std::move_only_function<void()> work,
 
 void EventLoop::OffloadTo(WorkerKind kind, std::move_only_function<void()> work,
                           std::move_only_function<void()> on_done) {
-  WorkerPool& workers = state_->GetWorkers(kind);
-  workers.Post([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
-    work();
-    work = nullptr;
-    Post(std::move(on_done));
-  });
+  auto job = [&state = *state_, kind, work = std::move(work),
+              on_done = std::move(on_done)]() mutable {
+    std::exchange(work, nullptr)();
+    state.FinishJob(kind, std::move(on_done));
+  };
+  if (kind != WorkerKind::kIo) {
+    state_->GetWorkers(kind).Post(std::move(job));
+    return;
+  }
+  state_->unposted_io_jobs.emplace_back(std::move(job));
+  if (state_->unposted_io_jobs.size() == kIoJobsPerThread) {
+    FlushIoJobs();
+  }
 }
 
-void EventLoop::SetTransferThreadCount(size_t thread_count) {
-  state_->GetWorkers(WorkerKind::kTransfer).SetMaxThreadCount(thread_count);
+void EventLoop::FlushIoJobs() {
+  if (!state_->unposted_io_jobs.empty()) {
+    Count<"net.io_jobs">(state_->unposted_io_jobs.size());
+    state_->GetWorkers(WorkerKind::kIo).PostAll(state_->unposted_io_jobs);
+    state_->unposted_io_jobs.clear();
+  }
+}
+
+void EventLoop::SetIoOptions(const IoOptions& options) {
+  state_->io_options = options;
+  state_->GetWorkers(WorkerKind::kTransfer).SetMaxThreadCount(options.thread_count);
+  state_->GetWorkers(WorkerKind::kIo).SetMaxThreadCount(options.thread_count);
+  is_busy_ = options.busy_percent == 0;
 }
 
 void EventLoop::SetComputeThreadCount(size_t thread_count) {
@@ -109,8 +171,7 @@ void EventLoop::SetComputeThreadCount(size_t thread_count) {
 // the loop.
 void EventLoop::Post(std::move_only_function<void()> function) {
   const std::scoped_lock lock(state_->mutex);
-  state_->posted_functions.push_back(std::move(function));
-  if (state_->posted_functions.size() == 1) {
+  if (state_->Enqueue(std::move(function))) {
     state_->poller.Interrupt();
   }
 }
@@ -124,30 +185,57 @@ Poller& EventLoop::GetPoller() { return state_->poller; }
 void EventLoop::Run() {
   for (TimePoint now = GetTime(); !state_->is_stopped;) {
     const TimePoint wakeup_time = state_->wakeup_time;
-    state_->poller.Poll(std::max(wakeup_time, now) - now);
+    WaitForEvents(std::max(wakeup_time, now) - now);
     const TimePoint start_time = GetTime();
     if (now < wakeup_time && wakeup_time <= start_time) {
       RecordStage<"loop.wakeup_delay">(start_time - wakeup_time);
     }
+    MeasureLoad(start_time);
     RunPostedFunctions();
     if (state_->wakeup_time <= start_time && !state_->is_stopped) {
       state_->wakeup_time = kNoDeadline;
       RunDueWaiters();
     }
+    FlushIoJobs();
     now = GetTime();
     RecordStage<"loop.iteration">(now - start_time);
   }
 }
 
+void EventLoop::WaitForEvents(Duration timeout) {
+  if (timeout > Duration::zero()) {
+    const std::scoped_lock lock(state_->mutex);
+    state_->is_waiting = state_->posted_functions.empty();
+    timeout = state_->is_waiting ? timeout : Duration::zero();
+  }
+  state_->poller.Poll(timeout);
+}
+
 void EventLoop::RunPostedFunctions() {
-  std::vector<std::move_only_function<void()>> functions;
   {
     const std::scoped_lock lock(state_->mutex);
-    functions.swap(state_->posted_functions);
+    state_->is_waiting = false;
+    state_->running_functions.swap(state_->posted_functions);
   }
-  for (std::move_only_function<void()>& function : functions) {
+  for (WorkerPool::Job& function : state_->running_functions) {
     std::exchange(function, nullptr)();
   }
+  state_->running_functions.clear();
+}
+
+// The load includes the offloaded work, so that offloading does not end itself. It is CPU time,
+// because further threads would only add to the delay of a loop that waits for a core.
+void EventLoop::MeasureLoad(TimePoint now) {
+  const Duration interval = now - state_->measurement_time;
+  if (interval < kLoadInterval) {
+    return;
+  }
+  state_->measurement_time = now;
+  const Duration total_time =
+      ReadClock(CLOCK_THREAD_CPUTIME_ID) + Duration(state_->io_cpu_time_ns.load());
+  const Duration cpu_time = total_time - std::exchange(state_->measured_cpu_time, total_time);
+  const uint32_t percent = state_->io_options.busy_percent;
+  is_busy_ = percent == 0 || (cpu_time >= interval / 100 * percent && HasSeveralCores());
 }
 
 void EventLoop::RequestWakeup(TimePoint time) { state_->wakeup_time = time; }

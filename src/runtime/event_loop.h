@@ -17,15 +17,28 @@ namespace deed {
 class Poller;
 
 // Each kind has its own threads, so that a long job of one kind delays no job of another.
-enum class WorkerKind : uint8_t { kCompute, kTransfer, kDns };
+enum class WorkerKind : uint8_t {
+  kCompute,
+  kTransfer,  // TLS handshakes, and the checksums and the transfers of large bodies.
+  kDns,
+  // Steps of up to about 0.2 ms that a loop runs itself unless it is busy: socket calls, TLS,
+  // hashing and parsing. They are handed over in batches. See journal/io-threads.md.
+  kIo,
+};
+
+struct IoOptions {
+  // Bounds the threads of kTransfer, and those of kIo.
+  size_t thread_count = 4;
+  // The loop is busy while it and those threads together use this percentage of one core. With 0
+  // it always is.
+  uint32_t busy_percent = 60;
+};
 
 // The real Runtime: one thread that polls descriptors, the system clocks and the kernel's random
 // generator. Create, use and destroy the objects that depend on it on that thread, and destroy them
 // before the loop.
 class EventLoop final : public Runtime {
  public:
-  static constexpr size_t kDefaultTransferThreadCount = 4;
-
   // Like the constructor, but returns the error.
   static Result<std::unique_ptr<EventLoop>> Create();
 
@@ -51,16 +64,37 @@ class EventLoop final : public Runtime {
   // Like RunOnWorker, on a thread of `kind`.
   template <typename Work, typename T = std::invoke_result_t<Work>>
   Task<T> RunOn(WorkerKind kind, Work work) {
-    const Future<T> future;
-    auto result = std::make_shared<std::optional<T>>();
+    struct Job {
+      std::optional<Work> work;
+      std::optional<T> result = std::nullopt;
+      Condition ended = {};
+    };
+    const auto job = std::make_shared<Job>(std::move(work));
+    // NOLINTBEGIN(bugprone-unchecked-optional-access)
     OffloadTo(
-        kind, [result, work = std::move(work)]() mutable { result->emplace(work()); },
-        [result, future] { future.Set(std::move(result->value())); });
-    co_return co_await future.Take();
+        kind,
+        [&running = *job] {
+          running.result.emplace((*running.work)());
+          running.work.reset();
+        },
+        [job] { job->ended.NotifyAll(); });
+    co_await job->ended.Wait();
+    co_return *std::move(job->result);
+    // NOLINTEND(bugprone-unchecked-optional-access)
   }
 
-  // Bounds the threads of kTransfer, which run TLS handshakes and prepare and send large bodies.
-  void SetTransferThreadCount(size_t thread_count);
+  // Runs `work` on a thread of kIo if the loop is busy, and otherwise at once.
+  template <typename Work, typename T = std::invoke_result_t<Work>>
+  Task<T> RunIoStep(Work work) {
+    if (!is_busy_) {
+      co_return work();
+    }
+    co_return co_await RunOn(WorkerKind::kIo, std::move(work));
+  }
+
+  // See IoOptions::busy_percent. A process that may use only one core is busy only with 0.
+  bool is_busy() const { return is_busy_; }
+  void SetIoOptions(const IoOptions& options);
   // Bounds the threads of kCompute. Work that blocks on files needs more than the default.
   void SetComputeThreadCount(size_t thread_count);
 
@@ -102,9 +136,13 @@ class EventLoop final : public Runtime {
   }
 
   void Run();
+  void WaitForEvents(Duration timeout);
   void RunPostedFunctions();
+  void FlushIoJobs();
+  void MeasureLoad(TimePoint now);
   void RequestWakeup(TimePoint time) override;
 
+  bool is_busy_ = false;
   std::unique_ptr<State> state_;
   TaskScope blocking_tasks_{*this};
 };

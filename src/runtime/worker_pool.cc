@@ -1,6 +1,7 @@
 #include "runtime/worker_pool.h"
 
 #include <algorithm>
+#include <iterator>
 #include <system_error>
 #include <utility>
 
@@ -8,12 +9,26 @@
 
 namespace deed {
 
-void WorkerPool::Post(std::move_only_function<void()> job) {
+void WorkerPool::PostAll(std::span<Job> jobs) {
   std::unique_lock lock(mutex_);
   if (is_joining_) {
     return;
   }
-  jobs_.push_back(std::move(job));
+  std::ranges::move(jobs, std::back_inserter(jobs_));
+  unfinished_job_count_ += jobs.size();
+  const size_t required_count = std::min(
+      (unfinished_job_count_ + jobs_per_thread_ - 1) / jobs_per_thread_, max_thread_count_);
+  for (size_t count = active_worker_count_; count < required_count; ++count) {
+    if (!lock.owns_lock()) {
+      lock.lock();
+    }
+    ActivateWorker(lock);
+  }
+}
+
+// Wakes or starts a thread, and releases `lock`.
+void WorkerPool::ActivateWorker(std::unique_lock<std::mutex>& lock) {
+  ++active_worker_count_;
   if (!idle_workers_.empty()) {
     Worker& worker = *idle_workers_.back();
     idle_workers_.pop_back();
@@ -23,9 +38,6 @@ void WorkerPool::Post(std::move_only_function<void()> job) {
     return;
   }
   const auto ended = std::ranges::find_if(workers_, &Worker::is_ended);
-  if (ended == workers_.end() && workers_.size() >= max_thread_count_) {
-    return;
-  }
   Worker& worker = ended != workers_.end() ? *ended : workers_.emplace_back();
   worker.is_ended = false;
   lock.unlock();
@@ -58,7 +70,7 @@ void WorkerPool::StartWorker(Worker& worker) {
     }
     std::unique_lock lock(mutex_);
     worker.is_ended = true;
-    if (std::ranges::all_of(workers_, &Worker::is_ended)) {
+    if (--active_worker_count_ == 0) {
       RunJobs(lock);
     }
   }
@@ -66,12 +78,13 @@ void WorkerPool::StartWorker(Worker& worker) {
 
 void WorkerPool::RunJobs(std::unique_lock<std::mutex>& lock) {
   while (!jobs_.empty()) {
-    std::move_only_function<void()> job = std::move(jobs_.front());
+    Job job = std::move(jobs_.front());
     jobs_.pop_front();
     lock.unlock();
     job();
     job = nullptr;
     lock.lock();
+    --unfinished_job_count_;
   }
 }
 
@@ -80,6 +93,7 @@ void WorkerPool::RunWorker(Worker& worker) {
   while (!worker.is_idle) {
     RunJobs(lock);
     worker.is_idle = true;
+    --active_worker_count_;
     idle_workers_.push_back(&worker);
     worker.wakeup.wait_for(lock, idle_timeout_, [&] { return !worker.is_idle || is_joining_; });
   }

@@ -7,6 +7,7 @@
 #include <functional>
 #include <list>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -19,15 +20,24 @@ namespace deed {
 // thread ends. Asio's pool would spread the jobs over all its threads. See journal/memory.md.
 class WorkerPool {
  public:
-  WorkerPool(size_t max_thread_count, std::chrono::nanoseconds idle_timeout)
-      : max_thread_count_(max_thread_count), idle_timeout_(idle_timeout) {}
+  using Job = std::move_only_function<void()>;
+
+  // The pool wakes one thread for each `jobs_per_thread` unfinished jobs. A value above 1 is for
+  // jobs that take about as long as a wake-up, and that never block.
+  WorkerPool(size_t max_thread_count, std::chrono::nanoseconds idle_timeout,
+             size_t jobs_per_thread = 1)
+      : max_thread_count_(max_thread_count),
+        idle_timeout_(idle_timeout),
+        jobs_per_thread_(jobs_per_thread) {}
   WorkerPool(const WorkerPool&) = delete;
   WorkerPool& operator=(const WorkerPool&) = delete;
   ~WorkerPool() { Join(); }
 
   // Jobs start in this order. Post and Join must be called from one thread. If the pool has no
   // thread and the system refuses one, Post runs `job` itself.
-  void Post(std::move_only_function<void()> job);
+  void Post(Job job) { PostAll({&job, 1}); }
+  // Like Post for each of `jobs`, from which it moves.
+  void PostAll(std::span<Job> jobs);
 
   // Call it from the thread that calls Post. It ends no running thread.
   void SetMaxThreadCount(size_t thread_count) { max_thread_count_ = thread_count; }
@@ -43,14 +53,18 @@ class WorkerPool {
     bool is_ended = false;
   };
 
+  void ActivateWorker(std::unique_lock<std::mutex>& lock);
   void StartWorker(Worker& worker);
   void RunWorker(Worker& worker);
   void RunJobs(std::unique_lock<std::mutex>& lock);
 
   size_t max_thread_count_;
   const std::chrono::nanoseconds idle_timeout_;
+  const size_t jobs_per_thread_;
   std::mutex mutex_;
-  std::deque<std::move_only_function<void()>> jobs_;
+  std::deque<Job> jobs_;
+  size_t unfinished_job_count_ = 0;
+  size_t active_worker_count_ = 0;  // Neither idle nor ended.
   std::list<Worker> workers_;
   std::vector<Worker*> idle_workers_;  // The most recently used one is last.
   bool is_joining_ = false;

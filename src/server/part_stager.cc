@@ -49,7 +49,9 @@ class BodyStager {
       DEED_CO_RETURN_IF_ERROR(co_await input_memory_.Resize(
           service_.runtime(), MemoryClass::kUploadInput, size, GetDeadline()));
     } else if (decoder_->GetInputSize() <= kMaxLoopStepBytes) {
-      DEED_CO_ASSIGN_OR_RETURN(state, decoder_->Decode(kMaxLoopStepBytes));
+      auto decode = [decoder = decoder_] { return decoder->Decode(kMaxLoopStepBytes); };
+      DEED_CO_ASSIGN_OR_RETURN(
+          state, source_.loop != nullptr ? co_await source_.loop->RunIoStep(decode) : decode());
     }
     while (state != State::kFinished) {
       if (state == State::kNeedsMemory) {

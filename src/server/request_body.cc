@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "runtime/offload.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
@@ -25,8 +25,10 @@ Task<Result<Cord>> ReadRequestPiece(HttpExchange& exchange, size_t max_bytes) {
 }  // namespace
 
 BodySource GetBodySource(HttpExchange& exchange) {
-  return {exchange.GetMemoryAccount(), exchange.GetContentLength(),
-          [&exchange](size_t max_bytes) { return ReadRequestPiece(exchange, max_bytes); }};
+  return {.account = exchange.GetMemoryAccount(),
+          .size = exchange.GetContentLength(),
+          .read_piece = std::bind_front(ReadRequestPiece, std::ref(exchange)),
+          .loop = &exchange.GetLoop()};
 }
 
 Task<Result<Json>> ReadJsonRequest(HttpExchange& exchange, MemoryReservation& memory,
@@ -49,9 +51,11 @@ Task<Result<Json>> ReadJsonRequest(HttpExchange& exchange, MemoryReservation& me
     }
   }
   const bool is_large = body.size() > kMaxLoopJsonBytes;
-  co_return co_await RunOnWorkerIf(is_large, runtime, [text = std::move(body)]() mutable {
+  auto parse = [text = std::move(body)]() mutable {
     return ParseJsonObject(ToStdView(text.Flatten()));
-  });
+  };
+  co_return co_await (is_large ? RunOnWorker(runtime, std::move(parse))
+                               : exchange.GetLoop().RunIoStep(std::move(parse)));
 }
 
 }  // namespace deed

@@ -18,6 +18,8 @@ struct BodySource {
   std::function<Task<Result<Cord>>(size_t max_bytes)> read_piece;
   // What `read_piece` itself buffers of a streamed body. The reader reserves it.
   uint64_t buffer_bytes = 0;
+  // If it is set, its I/O threads may decode a small body.
+  EventLoop* loop = nullptr;
 };
 
 // A body that ends early is kInvalidArgument.

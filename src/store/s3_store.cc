@@ -63,9 +63,11 @@ class S3Store final : public ObjectStore {
                             {StatusCode::kInvalidArgument, "the if_match token is empty"});
     }
     runtime_.Count<"store.put_requests">();
-    if (!request.body_crc32c && request.body.size() >= kMinOffloadedChecksumBytes) {
-      request.body_crc32c = co_await runtime_.RunOn(
-          WorkerKind::kTransfer, [body = request.body] { return ComputeCrc32c(body); });
+    if (!request.body_crc32c) {
+      const auto compute = [body = request.body] { return ComputeCrc32c(body); };
+      request.body_crc32c = co_await (request.body.size() >= kMinOffloadedChecksumBytes
+                                          ? runtime_.RunOn(WorkerKind::kTransfer, compute)
+                                          : runtime_.RunIoStep(compute));
     }
     std::optional<std::string> content_md5;
     if (RequiresMd5() && request.body.size() >= kMinOffloadedMd5Bytes) {

@@ -73,6 +73,30 @@ class PeerTransportTest : public testing::Test {
   size_t finished_count_ = 0;
 };
 
+TEST_F(PeerTransportTest, IoThreadsKeepMessagesIntactWhileTheServerRestarts) {
+  const Cord pattern = CreatePattern(size_t{2} << 20);
+  RunTest([&](TaskScope& scope) -> Task<> {
+    scope.Spawn(ToggleIoThreads(loop_));
+    size_t failure_count = 0;
+    const auto echo = [&](size_t index) -> Task<Status> {
+      if (index % 200 == 199) {
+        server_ = CreateTransport();
+        address_ = server_->GetAddress();
+      }
+      const Cord request = pattern.Subcord(index, (size_t{1} << index % 20) - 1);
+      Result<Cord> reply = co_await Call(request, index % 7 == 0 ? Duration(100us) : kTestTimeout);
+      for (; !reply.ok() && failure_count < 5000; ++failure_count) {
+        reply = co_await Call(request);
+      }
+      EXPECT_TRUE(reply.ok() && *reply == request) << index;
+      co_return reply.status();
+    };
+    EXPECT_TRUE((co_await RunInParallel(loop_, 2000, 64, echo)).ok());
+    EXPECT_GT(failure_count, 0);
+    EXPECT_GT(GetCounter(loop_, "net.io_jobs"), 0);
+  });
+}
+
 TEST_F(PeerTransportTest, MultiplexesCallsOfAllSizesOnOneConnection) {
   RunTest([&](TaskScope& scope) -> Task<> {
     co_await StartBlockedCall(scope);

@@ -72,6 +72,14 @@ Task<> WaitUntil(EventLoop& loop, Predicate predicate) {
   EXPECT_TRUE(predicate());
 }
 
+// Starts and ends the use of the I/O threads at random times, until it is cancelled.
+inline Task<> ToggleIoThreads(EventLoop& loop) {
+  while (true) {
+    loop.SetIoOptions({.busy_percent = loop.GenerateBelow(4) == 0 ? 10'000U : 0U});
+    co_await Sleep(loop, loop.AddJitter(1ms));
+  }
+}
+
 inline uint64_t GetCounter(EventLoop& loop, const std::string& name) {
   return loop.counters().GetAll().at(name);
 }

@@ -140,6 +140,41 @@ TEST_F(TlsTest, OffloadedWriteYieldsToAnEarlyResponseAndOutlivesItsClient) {
   });
 }
 
+TEST_F(TlsTest, IoThreadsKeepBodiesIntactWhileConnectionsAreCancelled) {
+  CreateCertificate("IP:127.0.0.1");
+  const Cord pattern = CreatePattern(size_t{2} << 20);
+  loop_.RunBlocking([&]() -> Task<> {
+    Listener listener = GetValue(Listener::Bind(loop_, "127.0.0.1:0"));
+    TaskScope connections(loop_);
+    const auto serve = [&]() -> Task<> {
+      while (true) {
+        connections.Spawn(ServeSocket(co_await listener.Accept()));
+      }
+    };
+    TaskScope scope(loop_);
+    scope.Spawn(serve());
+    scope.Spawn(ToggleIoThreads(loop_));
+    const auto client = GetValue(
+        HttpClient::Create(loop_, {"https://" + FormatHostPort(listener.GetAddress()), ca_file_}));
+    size_t failure_count = 0;
+    const auto echo = [&](size_t index) -> Task<Status> {
+      if (index % 50 == 49) {
+        connections.CancelAll();
+      }
+      const Cord body = pattern.Subcord(index, (size_t{1} << index % 21) + index);
+      Result<HttpResponse> response = co_await client->Send({"PUT", "/", {}}, body, kNoDeadline);
+      for (; !response.ok() && failure_count < 1000; ++failure_count) {
+        response = co_await client->Send({"PUT", "/", {}}, body, kNoDeadline);
+      }
+      EXPECT_TRUE(response.ok() && response->body == body) << index;
+      co_return response.status();
+    };
+    EXPECT_TRUE((co_await RunInParallel(loop_, 600, 16, echo)).ok());
+    EXPECT_GT(failure_count, 0);
+    EXPECT_GT(GetCounter(loop_, "net.io_jobs"), 0);
+  });
+}
+
 TEST_F(TlsTest, HostNameIsVerifiedAndSentAsSni) {
   CreateCertificate("DNS:localhost");
   EXPECT_EQ(EchoOverHttps("localhost", ca_file_).message(), "");
