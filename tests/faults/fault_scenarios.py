@@ -211,6 +211,12 @@ def create_shard_scenario(node_count: int, duration_s: float, seed: int) -> Scen
     )
 
 
+def create_io_thread_scenario(node_count: int, duration_s: float, seed: int) -> Scenario:
+    """Every node uses its I/O threads, although its load is low."""
+    scenario = create_shard_scenario(node_count, duration_s, seed)
+    return dataclasses.replace(scenario, node_arguments=("--io-threshold=0",))
+
+
 def create_failover_scenario(node_count: int, duration_s: float, _seed: int) -> Scenario:
     actions = (Action.MEASURE_RESTART, Action.MEASURE_KILLED_LEADER, Action.MEASURE_PAUSED_LEADER)
     steps = [
@@ -306,6 +312,7 @@ def create_zonal_fallback_scenario(node_count: int, duration_s: float, seed: int
 SCENARIOS: dict[str, Callable[[int, float, int], Scenario]] = {
     "every-fault": create_every_fault_scenario,
     "failover": create_failover_scenario,
+    "io-threads": create_io_thread_scenario,
     "partitions": create_partition_scenario,
     "processes": create_process_scenario,
     "shards": create_shard_scenario,

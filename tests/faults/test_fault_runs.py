@@ -42,3 +42,9 @@ def test_zonal_logs_keep_the_promises_at_slots_with_one_reachable_copy(tmp_path,
         assert result["counters"][f"zonal.{name}"] > 0, name
     has_standard_segments = result["counters"].get("zonal.standard_segments", 0) > 0
     assert has_standard_segments == (scenario_name == "zonal-fallback")
+
+
+def test_nodes_keep_the_promises_while_they_use_their_io_threads(tmp_path):
+    result = run_scenario("io-threads", tmp_path, "--nodes=6", "--duration=20")
+    assert result["actions"]["kill"] > 0
+    assert result["counters"]["net.io_jobs"] > result["counters"]["log.segments"]
