@@ -31,6 +31,14 @@ Task<Status> SimNode::Start() {
     transport_.emplace(network_, runtime_, config_.address,
                        InterfaceOptions{config_.options.zone, config_.peer_bytes_per_second});
   }
+  config_.tuning.placement.get_thread_cpu_time = [](Runtime& runtime) {
+    return std::optional(dynamic_cast<SimRuntime&>(runtime).busy_time());
+  };
+  config_.tuning.placement.time_fixed_work = [](Runtime& runtime) {
+    const TimePoint start_time = runtime.GetTime();
+    dynamic_cast<SimRuntime&>(runtime).ChargeCpu(&CpuCosts::client_message);  // Also 25 us.
+    return runtime.GetTime() - start_time;
+  };
   core_.emplace(pool_, transport_ ? &*transport_ : nullptr, opened.settings, config_.options,
                 config_.tuning);
   uploader_.emplace(pool_, core_->GetReferenceSource());

@@ -85,7 +85,9 @@ void SimRuntime::ChargeCpu(CpuCost CpuCosts::* kind, size_t byte_count) {
   const CpuCost& cost = options_.cpu_costs.*kind;
   const auto duration = cost.per_event + Duration(byte_count) * cost.ns_per_byte;
   cpu_time_ += duration_cast<Duration>(duration);
-  busy_until_ = GetTime() + duration_cast<Duration>(duration * cpu_slowdown_);
+  const auto busy_duration = duration_cast<Duration>(duration * cpu_slowdown_);
+  busy_time_ += busy_duration;
+  busy_until_ = GetTime() + busy_duration;
 }
 
 void SimRuntime::Pause() {

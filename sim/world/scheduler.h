@@ -96,6 +96,8 @@ class SimRuntime final : public Runtime {
   void SetCpuSlowdown(double factor) { cpu_slowdown_ = factor; }
   // The sum of the charges, without the slowdown.
   Duration cpu_time() const { return cpu_time_; }
+  // The same with the slowdown, as the operating system would report it.
+  Duration busy_time() const { return busy_time_; }
 
   // No Task of a paused runtime runs, while its clocks advance.
   void Pause();
@@ -146,6 +148,7 @@ class SimRuntime final : public Runtime {
   Duration wall_clock_offset_{};
   double cpu_slowdown_ = 1;
   Duration cpu_time_{};
+  Duration busy_time_{};
   TimePoint busy_until_;
   TaskScope offloaded_work_{*this};
 };

@@ -22,6 +22,8 @@ namespace deed {
 namespace {
 
 constexpr Duration kReplacementTimeout = 10s;
+// The first calls of a restarted server take over its shards, and need not read the tail again.
+constexpr Duration kEarlierTailLifetime = 5s;
 
 // A server that registered after this process has started while this one was running.
 void WarnAboutDuplicateServerId(const NodeIdentity& identity, const std::vector<pb::Member>& logs) {
@@ -237,6 +239,7 @@ Task<> OwnLog::SealEarlierLog(LogId log) {
   std::ignore =
       co_await tail->Seal(kNoDeadline, /*check=*/nullptr,
                           std::bind_front(&WitnessQuery::CollectPositions, &witnesses_, log));
+  co_await Sleep(runtime_, kEarlierTailLifetime);
 }
 
 Task<> OwnLog::Maintain() {

@@ -10,6 +10,7 @@
 #include "library/blocking_part_writer.h"
 #include "library/option_checks.h"
 #include "library/peer_addresses.h"
+#include "library/thread_timing.h"
 #include "net/tls_peer_transport.h"
 #include "pool/pool_setup.h"
 #include "store/s3_store.h"
@@ -22,12 +23,6 @@ constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kSecretReadTimeout = 10s;
 // Rounds, and the polling for their epochs, cost store requests even on an idle node.
 constexpr std::chrono::milliseconds kMinCollectorInterval = 100ms;
-
-std::optional<Duration> GetThreadCpuTime() {
-  timespec time{};
-  DEED_CHECK(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
 
 // OpenSSL would free its state at exit, before the destructor of a global Node and while the
 // threads of a leaked one run. Only the first call of OpenSSL in the process can prevent that.
@@ -101,9 +96,10 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadlin
                                       .read_secret = [&node] { return ReadOwnSecret(node.pool); }};
     DEED_CO_ASSIGN_OR_RETURN(node.transport, CreateTlsPeerTransport(*loop_, peer_options));
   }
-  node.core = std::make_unique<NodeCore>(
-      node.pool, node.transport.get(), opened.settings, options,
-      NodeTuning{.placement = {.get_thread_cpu_time = GetThreadCpuTime}});
+  node.core =
+      std::make_unique<NodeCore>(node.pool, node.transport.get(), opened.settings, options,
+                                 NodeTuning{.placement = {.get_thread_cpu_time = GetThreadCpuTime,
+                                                          .time_fixed_work = TimeFixedWork}});
   if (options.mode != NodeMode::kReadOnly) {
     node.reader.SetDamagedBlobs(node.core->GetReferenceSource().GetDamagedBlobs());
   }

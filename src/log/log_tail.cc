@@ -90,7 +90,15 @@ Task<Result<std::shared_ptr<const LogView>>> LogTail::Refresh(TimePoint deadline
   co_return co_await PollView(deadline);
 }
 
+Task<Result<std::shared_ptr<const LogView>>> LogTail::ReadUpTo(uint64_t position,
+                                                               TimePoint deadline) {
+  requested_position_ = std::max(requested_position_, position);
+  DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
+  co_return view_;
+}
+
 Task<Result<std::shared_ptr<const LogView>>> LogTail::PollView(TimePoint deadline) {
+  has_poll_request_ = true;
   DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
   co_return view_;
 }
@@ -135,6 +143,7 @@ Task<Status> LogTail::CreateSeal() {
   // S131: if the store turns unsafe after the check, the seal still replaces no earlier segment.
   std::optional<Future<Status>> walk;
   if (check) {
+    has_poll_request_ = true;
     walk = SpawnFuture(scope, refresher_.Run(kNoDeadline));
   }
   DEED_CO_RETURN_IF_ERROR(
@@ -142,14 +151,14 @@ Task<Status> LogTail::CreateSeal() {
   if (walk) {
     DEED_CO_RETURN_IF_ERROR(co_await walk->Take());
   } else if (!view_) {
-    DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(kNoDeadline));
+    DEED_CO_RETURN_IF_ERROR((co_await PollView(kNoDeadline)).status());
   }
   start_check();
   if (witness_query_ && !view_->is_sealed) {
     DEED_CO_RETURN_IF_ERROR(co_await witness_query_(pool_.runtime.GetTime() + kStallTimeout));
   }
   if (view_->end_position < pool_.guard->GetAcknowledgedPosition(log_)) {
-    DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(kNoDeadline));  // It reports a loss (S97).
+    DEED_CO_RETURN_IF_ERROR((co_await PollView(kNoDeadline)).status());  // It reports a loss (S97).
   }
   if (check) {
     DEED_CO_RETURN_IF_ERROR(co_await check->Take());
@@ -162,7 +171,7 @@ Task<Status> LogTail::CreateSeal() {
     DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
         pool_.runtime, slots.size(), kMaxRepeatDistance + 1,
         [&](size_t index) { return CreateSealAt(slots[index], end_position, deadline); }));
-    DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(kNoDeadline));
+    DEED_CO_RETURN_IF_ERROR((co_await PollView(kNoDeadline)).status());
   }
   co_return Status();
 }
@@ -193,8 +202,33 @@ Task<Status> LogTail::ReadFirstHead() {
   co_return has_head_ ? Status() : co_await FollowHead(kNoDeadline);
 }
 
+// Publishes the view that a refresh would have got when the open log ended at `position`. Returns
+// false if only a search for the end of the log can give a view.
+Task<Result<bool>> LogTail::ExtendView(uint64_t position, TimePoint deadline) {
+  if (view_ == nullptr || view_->end_position >= position) {
+    co_return view_ != nullptr;
+  }
+  TaskScope scope(pool_.runtime);
+  DEED_CO_RETURN_IF_ERROR((co_await Walk(scope, deadline, position)).status());
+  // A slot below the floor may have been created again (S8).
+  DEED_CO_RETURN_IF_ERROR(co_await FollowHead(deadline));
+  if (GetEndPosition() < position || head_.state() != pb::Head::OPEN) {
+    co_return false;
+  }
+  end_ = {.empty_slots = {GetEndPosition()}};
+  PublishView();
+  co_return true;
+}
+
 Task<Status> LogTail::ReadView(TimePoint deadline) {
   const bool is_poll = !std::exchange(has_refresh_request_, false);
+  if (!std::exchange(has_poll_request_, false)) {
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_done,
+                             co_await ExtendView(requested_position_, deadline));
+    if (is_done) {
+      co_return Status();
+    }
+  }
   TaskScope scope(pool_.runtime);
   const Future<Result<pb::LogCut>> cut;
   if (read_cut_ && !view_) {
@@ -307,19 +341,22 @@ Task<Status> LogTail::FollowHead(TimePoint deadline) {
   }
 }
 
-// Appends segments until a slot has neither a segment nor a copy. Returns the reads of the later
-// slots.
-Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadline) {
+// Appends segments up to `max_position`, or until a slot has neither a segment nor a copy. Returns
+// the reads of the later slots.
+Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadline,
+                                               uint64_t max_position) {
   SlotReads reads;
   std::deque<TimePoint> start_times;  // Of `reads`.
-  size_t window = view_ ? kLaterWalkWindow : kFirstWalkWindow;
-  const size_t min_window = std::min(window, kSlowWalkWindow);
+  // The slots below this position exist, so reading them all at once wastes no request.
+  const uint64_t known_position = pool_.guard->GetAcknowledgedPosition(log_);
+  size_t read_ahead = view_ ? kLaterWalkWindow : kFirstWalkWindow;  // Beyond those slots.
+  size_t max_window = kFirstWalkWindow;
   const TimePoint start_time = pool_.runtime.GetTime();
   int64_t segment_count = 0;
   const size_t expected_bytes = std::clamp(2 * checkpoint_->mean_segment_metadata_bytes(),
                                            kDefaultMetadataBytes, kMaxExpectedSegmentBytes);
   TimePoint lag_check_time = pool_.runtime.GetTime() + kLagCheckInterval;
-  while (true) {
+  while (GetEndPosition() < max_position) {
     if (pool_.runtime.GetTime() >= lag_check_time) {
       const uint64_t walked_position = GetEndPosition();
       DEED_CO_RETURN_IF_ERROR(co_await FollowHead(deadline));
@@ -328,6 +365,8 @@ Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadl
       }
       lag_check_time = pool_.runtime.GetTime() + kLagCheckInterval;
     }
+    const size_t window = std::min<size_t>(
+        max_window, read_ahead + known_position - std::min(known_position, GetEndPosition()));
     while (reads.size() < std::max<size_t>(window, 1 + GetLastLink().repeat_distance())) {
       reads.push_back(SpawnFuture(
           scope, ReadSlot(pool_, log_, GetEndPosition() + reads.size(), deadline, expected_bytes)));
@@ -362,10 +401,10 @@ Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadl
     // A read is seen to be slow only after the later ones were sent. So the window is also limited
     // to the segments that have arrived in kSlowReadDuration, on average.
     const Duration elapsed_time = std::max<Duration>(pool_.runtime.GetTime() - start_time, 1ms);
-    const auto max_window = static_cast<size_t>(++segment_count * kSlowReadDuration / elapsed_time);
-    window = is_slow
-                 ? min_window
-                 : std::min(window + kWindowGrowth, std::clamp(max_window, min_window, kMaxWindow));
+    const auto timely_count =
+        static_cast<size_t>(++segment_count * kSlowReadDuration / elapsed_time);
+    max_window = std::clamp(is_slow ? 0 : timely_count, kSlowWalkWindow, kMaxWindow);
+    read_ahead += GetEndPosition() > known_position ? kWindowGrowth : 0;
   }
   co_return reads;
 }

@@ -58,6 +58,10 @@ class LogTail {
   // an open zonal log, but may take a gap for its end.
   Task<Result<std::shared_ptr<const LogView>>> PollView(TimePoint deadline);
 
+  // Returns a view with the segments below `position`, which the writer has acknowledged. It may
+  // lack later ones, so the call need not catch up with a busy writer.
+  Task<Result<std::shared_ptr<const LogView>>> ReadUpTo(uint64_t position, TimePoint deadline);
+
   // Returns a checkpoint that the head has named, without waiting for the first walk.
   Task<Result<std::shared_ptr<const pb::Checkpoint>>> GetCheckpoint(TimePoint deadline);
 
@@ -88,10 +92,12 @@ class LogTail {
   Task<Status> RunWhileProgressing(Task<Status> read);
   Task<Status> ReadFirstHead();
   Task<Status> ReadView(TimePoint deadline);
+  Task<Result<bool>> ExtendView(uint64_t position, TimePoint deadline);
   Task<Status> CreateSeal();
   Task<> StoreWitnessedPosition(uint64_t position);
   Task<Status> FollowHead(TimePoint deadline);
-  Task<Result<SlotReads>> Walk(TaskScope& scope, TimePoint deadline);
+  Task<Result<SlotReads>> Walk(TaskScope& scope, TimePoint deadline,
+                               uint64_t max_position = UINT64_MAX);
   Task<bool> HasTwoVersions(const SegmentPointer& segment, const SlotReads& later_reads);
   Task<Result<SegmentPointer>> LoadCopy(const SlotReads& later_reads, TimePoint deadline);
   pb::SegmentLink GetLastLink() const;
@@ -117,6 +123,8 @@ class LogTail {
   std::vector<SegmentPointer> segments_;
   bool has_head_ = false;
   bool has_refresh_request_ = false;  // A caller of Refresh waits for the next walk.
+  bool has_poll_request_ = false;     // So does a caller of Refresh or PollView.
+  uint64_t requested_position_ = 0;   // The greatest argument of ReadUpTo.
   std::set<uint64_t> copied_slots_;
   End end_;
   // The greatest position that any segment or mirror reports as durable.

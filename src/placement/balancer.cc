@@ -31,6 +31,10 @@ constexpr Duration kMemberListTimeout = 2s;
 // Each try avoids the receivers that the one before found to be down or draining.
 constexpr int kMaxFailedEvacuationCount = 3;
 
+uint64_t GetStateBytes(const ShardLeader& shard) {
+  return shard.state().part_table().serialized_bytes();
+}
+
 bool IsChangeSignificant(double previous, double current) {
   return std::abs(current - previous) > kMinLoadChange + kMinLoadChangeFraction * previous;
 }
@@ -58,6 +62,7 @@ void Balancer::PublishRecord(bool is_exact) {
   pb::MemberRecord record;
   record.set_is_draining(dependencies_.policy.is_draining());
   record.set_is_congested(dependencies_.health.HasBacklog());
+  record.set_is_bandwidth_scarce(dependencies_.health.GetBandwidth() == Bandwidth::kScarce);
   record.set_load(std::lround(dependencies_.traffic.GetTotalLoad()));
   record.set_capacity(std::lround(dependencies_.health.capacity()));
   std::vector<std::tuple<double, uint64_t, uint64_t>> routes;
@@ -88,6 +93,7 @@ void Balancer::PublishRecord(bool is_exact) {
   if ((has_new_route && is_complete) || (is_exact && has_other_load) ||
       record.log_id() != previous.log_id() || record.is_draining() != previous.is_draining() ||
       record.is_congested() != previous.is_congested() ||
+      record.is_bandwidth_scarce() != previous.is_bandwidth_scarce() ||
       IsChangeSignificant(previous.load(), record.load()) ||
       IsChangeSignificant(previous.capacity(), record.capacity()) ||
       IsChangeSignificant(previous.shard_count(), record.shard_count())) {
@@ -97,11 +103,13 @@ void Balancer::PublishRecord(bool is_exact) {
 
 MovePlanner Balancer::CreatePlanner() const {
   return {tuning_, dependencies_.members, dependencies_.members.own_record().process_id(),
-          dependencies_.health.HasSpareBandwidth()};
+          dependencies_.health.GetBandwidth()};
 }
 
 LedShard Balancer::DescribeShard(const ShardLeader& shard) const {
-  LedShard description{.id = shard.id(), .tenure = runtime_.GetTime() - shard.adoption_time()};
+  LedShard description{.id = shard.id(),
+                       .tenure = runtime_.GetTime() - shard.adoption_time(),
+                       .state_bytes = GetStateBytes(shard)};
   const auto& traffic = dependencies_.traffic.shards();
   if (const auto entry = traffic.find(shard.id()); entry != traffic.end()) {
     description.load = entry->second.GetLoad();
@@ -126,8 +134,12 @@ Task<> Balancer::Rebalance() {
     co_await Evacuate(deadline);
     co_return;
   }
-  // A move would only add to the trouble of the store.
-  if (dependencies_.health.IsStoreTroubled() || dependencies_.traffic.shards().empty()) {
+  // A move would only add to the trouble of the store. A backlog on a full link shows neither the
+  // usual writers nor the usual loads.
+  if (dependencies_.health.IsStoreTroubled() ||
+      (dependencies_.policy.surge().IsRecent() &&
+       dependencies_.health.GetBandwidth() == Bandwidth::kScarce) ||
+      dependencies_.traffic.shards().empty()) {
     co_return;
   }
   MovePlanner planner = CreatePlanner();
@@ -232,15 +244,29 @@ Task<bool> Balancer::MoveShard(PlannedMove move, TimePoint deadline) {
   co_return true;
 }
 
+bool Balancer::HasMemoryFor(uint64_t state_bytes) const {
+  uint64_t total_bytes = incoming_state_bytes_ + state_bytes;
+  if (const SessionPointer session = dependencies_.own_log.GetSession()) {
+    for (const auto& [id, shard] : session->shards()) {
+      total_bytes += GetStateBytes(*shard);
+    }
+  }
+  return total_bytes <= tuning_.max_state_bytes;
+}
+
 Task<pb::Reply> Balancer::ServeMove(const pb::Request& request, TimePoint deadline) {
   const pb::Request::Move& move = request.move();
   const ShardId shard(request.namespace_name());
   TrafficMeter& traffic = dependencies_.traffic;
   if (dependencies_.policy.is_draining() || !(move.load() >= 0 && move.load() < 1e9) ||
       (move.is_consolidation() &&
-       (is_consolidating_ || !dependencies_.health.HasSpareBandwidth())) ||
+       (is_consolidating_ || dependencies_.health.GetBandwidth() != Bandwidth::kSpare)) ||
       (move.has_max_load() && (dependencies_.health.is_congested() ||
                                traffic.GetTotalLoad() + move.load() > move.max_load()))) {
+    co_return MakeReply(pb::Reply::NOT_LEADER);
+  }
+  if (move.has_max_load() && !HasMemoryFor(move.state_bytes())) {
+    runtime_.Count<"node.moves_without_memory">();
     co_return MakeReply(pb::Reply::NOT_LEADER);
   }
   if (move.has_max_load() && !incoming_counts_.contains(move.leader_address()) &&
@@ -249,7 +275,9 @@ Task<pb::Reply> Balancer::ServeMove(const pb::Request& request, TimePoint deadli
   }
   const auto sender = incoming_counts_.try_emplace(move.leader_address()).first;
   ++sender->second;
+  incoming_state_bytes_ += move.state_bytes();
   const absl::Cleanup on_end = [&] {
+    incoming_state_bytes_ -= move.state_bytes();
     if (--sender->second == 0) {
       incoming_counts_.erase(sender);
     }

@@ -58,6 +58,7 @@ class Balancer {
   LedShard DescribeShard(const ShardLeader& shard) const;
   std::vector<LedShard> ListActiveShards() const;
   Task<> Rebalance();
+  bool HasMemoryFor(uint64_t state_bytes) const;
 
   const Dependencies dependencies_;
   Runtime& runtime_ = dependencies_.runtime;
@@ -65,6 +66,7 @@ class Balancer {
   bool is_consolidating_ = false;
   std::map<std::string, size_t>
       incoming_counts_;  // Of running moves, by the address of the sender.
+  uint64_t incoming_state_bytes_ = 0;
   TaskScope rebalancing_{runtime_};
 };
 

@@ -10,10 +10,14 @@
 namespace deed {
 
 // Tells from the lateness of a periodic timer whether a node's thread is saturated, and from the
-// work that it completes and the CPU time that it gets whether it is slow or only busy. It performs
-// no I/O.
+// speed of its core and its share of that core whether it is slow or only busy. The rate of
+// operations would not tell, since a takeover or a backlog is work that it omits. It performs no
+// I/O.
 class CongestionDetector {
  public:
+  // Frequency scaling and a busy sibling thread slow a core by less than this factor.
+  static constexpr int kMinSlowdownFactor = 4;
+
   explicit CongestionDetector(Duration max_lag) : max_lag_(max_lag) {}
 
   // `work_count` operations were handled in the `elapsed` time since the previous sample.
@@ -26,9 +30,8 @@ class CongestionDetector {
     late_count_ = std::clamp(late_count_ + (lag > max_lag_ ? late_sample_count : -1), 0,
                              kCongestedLateCount + 2);
     is_congested_ = late_count_ >= (is_congested_ ? 1 : kCongestedLateCount);
-    Rate& rate = late_count_ == 0 ? usual_rate_ : recent_rate_;
-    const double factor = std::exp(-elapsed_s / (late_count_ == 0 ? kUsualPeriodS : 1));
-    rate.Add(factor, static_cast<double>(work_count), elapsed_s);
+    const double factor = std::exp(-elapsed_s);
+    recent_rate_.Add(factor, static_cast<double>(work_count), elapsed_s);
     if (total_cpu_time && total_cpu_time_) {
       const std::chrono::duration<double> cpu_time = *total_cpu_time - *total_cpu_time_;
       recent_cpu_share_.Add(factor, cpu_time.count(), elapsed_s);
@@ -40,7 +43,16 @@ class CongestionDetector {
     }
   }
 
-  bool is_late() const { return late_count_ > 0; }
+  // Records a result of PlacementTuning::time_fixed_work.
+  void AddWorkDuration(Duration duration) {
+    min_work_duration_ = std::min(min_work_duration_, duration);
+    slow_work_count_ = duration > GetMaxWorkDuration() ? slow_work_count_ + 1 : 0;
+  }
+
+  // Returns the duration of the fixed work above which the core is slow.
+  Duration GetMaxWorkDuration() const { return kMinSlowdownFactor * min_work_duration_; }
+
+  bool is_late() const { return late_count_ > 0 || slow_work_count_ > 0; }
   // One long pause is no congestion.
   bool is_congested() const { return is_congested_; }
 
@@ -50,11 +62,9 @@ class CongestionDetector {
            recent_cpu_share_.duration_s > 0 && recent_cpu_share_.Get() <= kMaxStarvedCpuShare;
   }
 
-  // Returns true if the thread is starved, or saturated by no more work than it used to keep up
-  // with. Only the latter needs an earlier period in which it kept up.
+  // Returns true if the thread is starved, or lags on a core that has become slow.
   bool HasSlowedDown() const {
-    return IsStarved() || (is_congested_ && usual_rate_.Get() >= kMinWorkRate &&
-                           recent_rate_.Get() <= kMinBusyFactor * usual_rate_.Get());
+    return IsStarved() || (late_count_ > 0 && slow_work_count_ >= kMinSlowWorkCount);
   }
 
  private:
@@ -71,18 +81,18 @@ class CongestionDetector {
   };
 
   static constexpr int kCongestedLateCount = 6;
-  static constexpr double kUsualPeriodS = 10;
+  static constexpr uint64_t kMinSlowWorkCount = 3;  // A preemption delays only one run.
   static constexpr double kMinWorkRate = 20;
-  static constexpr double kMinBusyFactor = 1.25;
   static constexpr double kMaxStarvedCpuShare = 0.15;
 
   const Duration max_lag_;
   int late_count_ = 0;
   bool is_congested_ = false;
-  Rate usual_rate_;
   Rate recent_rate_;       // Since the timer began to be late.
   Rate recent_cpu_share_;  // In the same period.
   std::optional<Duration> total_cpu_time_;
+  Duration min_work_duration_ = 1s;
+  uint64_t slow_work_count_ = 0;  // Of consecutive runs.
 };
 
 }  // namespace deed

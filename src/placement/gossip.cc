@@ -14,12 +14,29 @@ constexpr Duration kSeedInterval = 30min;
 constexpr Duration kDownMemberLifetime = 2min;
 constexpr int kMaxIntervalFactor = 10;
 constexpr size_t kMaxStrangerCount = 16;
+constexpr size_t kMaxPreviousAddressCount = 8;
+
+// Returns addresses under which other processes have registered the server id of `record`.
+std::vector<std::string> ListPreviousAddresses(const std::vector<pb::Member>& members,
+                                               const pb::MemberRecord& record) {
+  std::vector<std::string> addresses;
+  const auto own = std::ranges::find(members, record.process_id(), &pb::Member::process_id);
+  if (own == members.end()) {
+    return addresses;
+  }
+  for (const pb::Member& member : members) {
+    if (member.has_retention_ms() && member.server_id() == own->server_id() &&
+        member.peer_address() != record.address() && addresses.size() < kMaxPreviousAddressCount) {
+      addresses.push_back(member.peer_address());
+    }
+  }
+  return addresses;
+}
 
 }  // namespace
 
 Task<> Gossip::Run() {
   TaskScope exchanges(runtime_);
-  exchanges.Spawn(ExchangeWithMany(kNoDeadline));
   TimePoint seed_time = runtime_.GetTime() + runtime_.AddJitter(kSeedInterval);
   Duration interval = tuning_.gossip_interval;
   for (uint64_t round = 0;; ++round) {
@@ -133,6 +150,7 @@ Task<> Gossip::ReadSeeds(TimePoint deadline) {
       seeds_.insert(member.peer_address());
     }
   }
+  members_.SetPreviousAddresses(ListPreviousAddresses(*members, members_.own_record()));
 }
 
 std::vector<std::string> Gossip::ListNeighbors() const {

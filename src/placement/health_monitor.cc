@@ -20,6 +20,7 @@ constexpr Duration kMinCheckDelay = 100ms;
 constexpr Duration kMaxCheckDelay = 3s;
 // A leader with a backlog has a late segment at least this often.
 constexpr Duration kBacklogLifetime = 5s;
+constexpr int kRecoveryTestRunCount = 800;
 constexpr int kMaxRelapseFactor = 16;
 // A lowered capacity doubles in about two minutes.
 constexpr double kCapacityGrowthPerSample = 1.0006;
@@ -33,6 +34,7 @@ bool IsLimited(PoolAccess& pool) {
 
 Task<> HealthMonitor::Run() {
   uint64_t work_count = dependencies_.traffic.work_count();
+  uint64_t submission_count = dependencies_.traffic.submission_count();
   while (true) {
     const TimePoint start_time = runtime_.GetTime();
     const TimePoint due_time =
@@ -44,21 +46,21 @@ Task<> HealthMonitor::Run() {
     const bool was_congested = is_congested();
     const uint64_t previous_count = std::exchange(work_count, dependencies_.traffic.work_count());
     congestion_.AddSample(now - due_time, now - start_time, work_count - previous_count,
-                          tuning_.get_thread_cpu_time());
+                          tuning_.get_thread_cpu_time(runtime_));
     surge_.AddSample(now - start_time, work_count - previous_count);
-    capacity_ = std::min(tuning_.capacity, capacity_ * kCapacityGrowthPerSample);
-    if (dependencies_.pool.controller->repeat_budget().GetBytes(now) <
-        RepeatBudget::kMaxBytes / 4) {
-      last_queue_time_ = now;
+    congestion_.AddWorkDuration(tuning_.time_fixed_work(runtime_));
+    const LinkState link = dependencies_.pool.controller->GetLinkState();
+    if (IsLimited(dependencies_.pool) ||
+        (surge_.IsRecent() && HasBacklog() && link != LinkState::kSpare)) {
+      surge_.RecordBacklog();
     }
+    bandwidth_.AddSample(now - start_time, link,
+                         dependencies_.traffic.submission_count() - submission_count);
+    submission_count = dependencies_.traffic.submission_count();
     if (GetStoreDelay() > tuning_.slow_store_delay) {
       backlog_end_time_ = now + kBacklogLifetime;
     }
-    if (is_congested() && !was_congested) {
-      capacity_ = std::min(capacity_,
-                           std::max(tuning_.busy_load, dependencies_.traffic.GetTotalLoad() / 2));
-      changed_.NotifyAll();
-    }
+    UpdateCapacity(was_congested);
     if (checks_.size() > 0) {
       continue;
     }
@@ -72,8 +74,27 @@ Task<> HealthMonitor::Run() {
   }
 }
 
-bool HealthMonitor::HasSpareBandwidth() const {
-  return runtime_.GetTime() - last_queue_time_ >= tuning_.min_uncongested_duration;
+// The load of a shard and its backlog congest the thread too, but for less than `min_tenure`.
+void HealthMonitor::UpdateCapacity(bool was_congested) {
+  const TimePoint now = runtime_.GetTime();
+  capacity_ = std::min(tuning_.capacity, capacity_ * kCapacityGrowthPerSample);
+  if (is_congested() != was_congested) {
+    overload_time_ = is_congested() ? now + tuning_.min_tenure : kNoDeadline;
+    changed_.NotifyAll();
+  }
+  if (now >= overload_time_) {
+    overload_time_ = kNoDeadline;
+    capacity_ =
+        std::min(capacity_, std::max(tuning_.busy_load, dependencies_.traffic.GetTotalLoad() / 2));
+    changed_.NotifyAll();
+  }
+}
+
+Bandwidth HealthMonitor::GetBandwidth() const {
+  const auto peers = dependencies_.members.ListLivePeers();
+  const size_t scarce_count = std::ranges::count_if(peers, &pb::MemberRecord::is_bandwidth_scarce);
+  return std::max(bandwidth_.GetBandwidth(),
+                  4 * scarce_count > peers.size() ? Bandwidth::kUnknown : Bandwidth::kSpare);
 }
 
 bool HealthMonitor::HasBacklog() const {
@@ -91,8 +112,12 @@ bool HealthMonitor::AreWritesThrottled() const {
 Task<> HealthMonitor::CheckSuspicion() {
   const bool was_degraded = !dependencies_.policy.degradation().empty();
   if (congestion_.HasSlowedDown() && co_await IsThreadAnOutlier()) {
-    Degrade(congestion_.IsStarved() ? "its thread is saturated and gets almost no CPU time"
-                                    : "its thread is saturated by no more than its usual work");
+    Degrade(congestion_.IsStarved()
+                ? "its thread is saturated and gets almost no CPU time"
+                : "its thread lags on a core that has become several times slower");
+  } else if (was_degraded && !is_store_path_slow_ && IsThreadSlowUnderLoad() &&
+             AreMostPeersHealthy()) {
+    Degrade(dependencies_.policy.degradation());
   } else if ((is_store_path_slow_ ||
               (GetStoreDelay() > tuning_.slow_store_delay && !surge_.IsRecent())) &&
              co_await IsStorePathAnOutlier()) {
@@ -108,7 +133,17 @@ Task<> HealthMonitor::CheckSuspicion() {
   }
 }
 
-// A node that has lost its work cannot show that its thread is fast again, so it has to try.
+// A degraded node has too little work to lag. This test lasts for several time slices, so it shows
+// a small share of the core as well as a slow core.
+bool HealthMonitor::IsThreadSlowUnderLoad() {
+  const Duration max_duration = kRecoveryTestRunCount * congestion_.GetMaxWorkDuration();
+  Duration duration{};
+  for (int count = 0; count < kRecoveryTestRunCount && duration <= max_duration; ++count) {
+    duration += tuning_.time_fixed_work(runtime_);
+  }
+  return duration > max_duration;
+}
+
 void HealthMonitor::Degrade(std::string reason) {
   const TimePoint now = runtime_.GetTime();
   const bool was_healthy = dependencies_.policy.degradation().empty();
@@ -152,13 +187,14 @@ Task<bool> HealthMonitor::IsStorePathAnOutlier() {
   runtime_.Count<"node.store_path_checks">();
   const TimePoint start_time = runtime_.GetTime();
   size_t success_count = 0;
+  size_t failure_count = 0;
   Condition succeeded;
   const auto ask = [&](std::string address) -> Task<> {
     PeerRequest request;
     request.message.set_probe_store(true);
     const Result<pb::Reply> reply =
         co_await dependencies_.peers.Call(std::move(address), request, start_time + kCheckTimeout);
-    success_count += reply.ok() && reply->code() == pb::Reply::OK ? 1 : 0;
+    ++(reply.ok() && reply->code() == pb::Reply::OK ? success_count : failure_count);
     succeeded.NotifyAll();
   };
   TaskScope scope(runtime_);
@@ -167,8 +203,12 @@ Task<bool> HealthMonitor::IsStorePathAnOutlier() {
   for (const std::string& address : witnesses) {
     scope.Spawn(ask(address));
   }
-  if (!co_await succeeded.WaitUntil([&] { return 2 * success_count >= witnesses.size(); },
-                                    start_time + kCheckTimeout)) {
+  // The faster of two witnesses suffices only if the other has failed.
+  const auto has_majority = [&] {
+    return 2 * success_count + std::min<size_t>(failure_count, 1) > witnesses.size();
+  };
+  if (!co_await succeeded.WaitUntil(has_majority, start_time + kCheckTimeout)) {
+    surge_.RecordBacklog();  // The store fails for the witnesses too.
     co_return false;
   }
   const Duration timeout = std::max(kOutlierFactor * (runtime_.GetTime() - start_time),
@@ -180,8 +220,10 @@ Task<bool> HealthMonitor::IsStorePathAnOutlier() {
     }
   }
   const bool is_timely = co_await own_write.Wait(start_time + timeout) && own_write.Get().ok();
+  // In a brownout, a witness may be five times as fast by chance. The log then has advanced.
+  const Duration min_log_delay = std::max(tuning_.slow_store_delay, timeout * 3 / 2);
   co_return !is_timely && AreMostPeersHealthy() && !IsLimited(dependencies_.pool) &&
-      (is_store_path_slow_ || GetStoreDelay() > tuning_.slow_store_delay);
+      (is_store_path_slow_ || GetStoreDelay() > min_log_delay);
 }
 
 // Prefers other zones, since a fault may affect several neighbors.

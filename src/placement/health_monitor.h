@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "leader/own_log.h"
+#include "placement/bandwidth_history.h"
 #include "placement/congestion_detector.h"
 #include "placement/gossip.h"
 #include "placement/placement_policy.h"
@@ -41,8 +42,9 @@ class HealthMonitor {
   bool IsStoreTroubled() const;
   bool AreWritesThrottled() const;
 
-  // Returns true if calls to peers have hardly been delayed in the network for some time.
-  bool HasSpareBandwidth() const;
+  // Returns kSpare only if nearly all servers have spare bandwidth, since the writers of a merged
+  // log forward all of their payloads.
+  Bandwidth GetBandwidth() const;
   bool is_congested() const { return congestion_.is_congested(); }
   // Returns true if the thread is congested, or the log has lately waited for the store.
   bool HasBacklog() const;
@@ -51,7 +53,9 @@ class HealthMonitor {
   double capacity() const { return capacity_; }
 
  private:
+  void UpdateCapacity(bool was_congested);
   Task<> CheckSuspicion();
+  bool IsThreadSlowUnderLoad();
   Task<bool> IsThreadAnOutlier();
   Task<bool> IsStorePathAnOutlier();
   bool AreMostPeersHealthy() const;
@@ -64,9 +68,10 @@ class HealthMonitor {
   const PlacementTuning& tuning_ = dependencies_.policy.tuning();
   CongestionDetector congestion_{tuning_.max_thread_lag};
   // A surge explains slow store requests, and would fill the link of the next leader too.
-  SurgeDetector surge_;
+  SurgeDetector& surge_ = dependencies_.policy.surge();
   double capacity_ = tuning_.capacity;
-  TimePoint last_queue_time_ = runtime_.GetTime();  // In the network.
+  BandwidthHistory bandwidth_{tuning_};
+  TimePoint overload_time_ = kNoDeadline;  // When the current congestion lowers the capacity.
   TimePoint backlog_end_time_ = TimePoint::min();
   bool is_store_path_slow_ = false;
   Duration degraded_duration_{};

@@ -228,7 +228,7 @@ Task<Status> LeaderDirectory::AdoptIfBoundHere(ShardId shard, uint64_t route_ter
                            co_await dependencies_.bindings.Read(shard, deadline));
   const uint64_t term = GetCurrentTerm(binding.value).term();
   routes_.AddHint(HashShard(shard), binding.value.peer_address(), term);
-  if (binding.value.peer_address() != own_address_) {
+  if (dependencies_.members.GetCurrentAddress(binding.value.peer_address()) != own_address_) {
     co_return Status();
   }
   DEED_CO_ASSIGN_OR_RETURN(const SessionPointer session,

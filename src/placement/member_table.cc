@@ -31,7 +31,16 @@ void MemberTable::Publish(pb::MemberRecord record) {
   record.set_version(own.version() + 2);
   record.set_address(own.address());
   record.set_zone(own.zone());
+  *record.mutable_previous_addresses() = own.previous_addresses();
   own = std::move(record);
+}
+
+void MemberTable::SetPreviousAddresses(const std::vector<std::string>& addresses) {
+  if (pb::MemberRecord& own = records_.at(own_id_);
+      !std::ranges::equal(own.previous_addresses(), addresses)) {
+    own.mutable_previous_addresses()->Assign(addresses.begin(), addresses.end());
+    Publish(own);
+  }
 }
 
 bool MemberTable::Merge(const pb::MemberRecord& record, TimePoint now) {
@@ -124,6 +133,18 @@ std::vector<std::string> MemberTable::RankSuccessors(const std::string& address,
   return addresses;
 }
 
+// If a third server has reused the address, its callers lose one probe.
+std::string MemberTable::GetCurrentAddress(const std::string& address) const {
+  for (const auto& [id, record] : records_) {
+    if (!record.is_down() && !record.is_draining() &&
+        std::ranges::count(record.previous_addresses(), address) > 0 &&
+        address != own_record().address()) {
+      return record.address();
+    }
+  }
+  return address;
+}
+
 std::vector<const pb::MemberRecord*> MemberTable::ListLivePeers() const {
   std::vector<const pb::MemberRecord*> peers;
   for (const auto& [id, record] : records_) {
@@ -134,6 +155,14 @@ std::vector<const pb::MemberRecord*> MemberTable::ListLivePeers() const {
   std::ranges::rotate(peers,
                       std::ranges::lower_bound(peers, own_id_, {}, &pb::MemberRecord::process_id));
   return peers;
+}
+
+double MemberTable::GetTotalLoad() const {
+  double load = 0;
+  for (const auto& [id, record] : records_) {
+    load += record.is_down() ? 0 : record.load();
+  }
+  return load;
 }
 
 const pb::MemberRecord* MemberTable::Find(uint64_t process_id) const {

@@ -22,6 +22,7 @@ class MemberTable {
 
   // Replaces the node's own record, except for its identity and version.
   void Publish(pb::MemberRecord record);
+  void SetPreviousAddresses(const std::vector<std::string>& addresses);
   // Returns true if `record` is news.
   bool Merge(const pb::MemberRecord& record, TimePoint now);
   // The member refutes this with a higher version, if it is alive.
@@ -36,8 +37,15 @@ class MemberTable {
   // with the same view agree on them, so one node decides about a log and loads it.
   std::vector<std::string> RankSuccessors(const std::string& address, const ShardId& shard) const;
 
+  // Returns the address of the live process that has replaced the server at `address`, or
+  // `address`.
+  std::string GetCurrentAddress(const std::string& address) const;
+
   // Returns the other members that are not down, starting after this one in the order of their ids.
   std::vector<const pb::MemberRecord*> ListLivePeers() const;
+
+  // Returns the sum of the loads of the members that are not down.
+  double GetTotalLoad() const;
 
   const pb::MemberRecord* Find(uint64_t process_id) const;
   const pb::MemberRecord& own_record() const { return records_.at(own_id_); }

@@ -1,6 +1,7 @@
 #include "placement/move_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <tuple>
 #include <utility>
@@ -26,6 +27,11 @@ constexpr double kMaxConsolidationLoad = 40;
 // Even an idle shard takes time to move, so an evacuation spreads those too.
 constexpr double kMinEvacuationLoad = 2;
 
+// A shard moves to a writer only if that lowers its link cost to this fraction, also if the counts
+// of its operations are off by this many standard deviations. So noise moves no shard back.
+constexpr double kMaxLinkCostFraction = 0.8;
+constexpr double kCountDeviationCount = 1.5;
+
 double SumValues(const auto& counts) {
   double sum = 0;
   for (const auto& [key, count] : counts) {
@@ -41,8 +47,8 @@ auto FindMaxValue(const auto& counts) {
 }  // namespace
 
 MovePlanner::MovePlanner(const PlacementTuning& tuning, const MemberTable& members, uint64_t seed,
-                         bool has_spare_bandwidth)
-    : tuning_(tuning), members_(members), seed_(seed), has_spare_bandwidth_(has_spare_bandwidth) {
+                         Bandwidth bandwidth)
+    : tuning_(tuning), members_(members), seed_(seed), bandwidth_(bandwidth) {
   for (const auto& [id, record] : members.records()) {
     if (&record == &own_ || (!record.is_down() && !record.is_draining())) {
       nodes_.push_back({&record, static_cast<double>(record.load())});
@@ -51,6 +57,7 @@ MovePlanner::MovePlanner(const PlacementTuning& tuning, const MemberTable& membe
   std::ranges::sort(nodes_, std::greater(), [](const Node& node) {
     return std::pair(node.load, node.record->process_id());
   });
+  mean_load_ = members.GetTotalLoad() / static_cast<double>(nodes_.size());
   MarkNeededLogs();
   const auto own = std::ranges::find(nodes_, &own_, &Node::record);
   is_own_log_needed_ = own->is_needed;
@@ -82,6 +89,10 @@ std::vector<PlannedMove> MovePlanner::PlanImprovement(std::vector<LedShard> shar
     PlanRelief(shards, own_load);
     return std::move(moves_);
   }
+  if (bandwidth_ == Bandwidth::kScarce) {
+    PlanReturnToWriters(shards, own_load);
+    return std::move(moves_);
+  }
   const bool has_draining_peer =
       std::ranges::any_of(members_.ListLivePeers(), &pb::MemberRecord::is_draining);
   double moved_load = 0;
@@ -111,6 +122,54 @@ std::vector<PlannedMove> MovePlanner::PlanImprovement(std::vector<LedShard> shar
     }
   }
   return std::move(moves_);
+}
+
+// A leader sends each payload to the store, and saves the transfer to itself only for its own
+// callers. The cost is the growth of the square of its traffic, so a fuller link counts for more.
+// The mean load stands for the traffic of the node's own callers.
+double MovePlanner::GetLinkCost(const LedShard& shard, const Node& node,
+                                double deviation_count) const {
+  const double total_count = std::max(1.0, SumValues(shard.operation_counts));
+  const auto entry = shard.operation_counts.find(node.record->process_id());
+  const double count = entry == shard.operation_counts.end() ? 0 : entry->second;
+  const double deviation = std::sqrt(count * (1 - count / total_count) + 0.5);
+  const double share = std::clamp((count + deviation_count * deviation) / total_count, 0.0, 1.0);
+  return (1 - share) * (node.load + shard.load / 2 + std::max(mean_load_ / 2, tuning_.busy_load));
+}
+
+MovePlanner::Node* MovePlanner::FindCheapestWriter(const LedShard& shard, double deviation_count) {
+  Node* best = nullptr;
+  double best_cost = 0;
+  for (Node& node : nodes_) {
+    if (!shard.operation_counts.contains(node.record->process_id()) ||
+        node.record->is_congested() || node.GetRoom() < shard.load) {
+      continue;
+    }
+    if (const double cost = GetLinkCost(shard, node, deviation_count);
+        best == nullptr || cost < best_cost) {
+      best = &node;
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
+void MovePlanner::PlanReturnToWriters(const std::vector<LedShard>& shards, double load) {
+  for (const LedShard& shard : shards) {
+    Node* writer =
+        shard.tenure < tuning_.min_tenure || SumValues(shard.operation_counts) < kMinOperationCount
+            ? nullptr
+            : FindCheapestWriter(shard, -kCountDeviationCount);
+    if (writer != nullptr &&
+        GetLinkCost(shard, *writer, -kCountDeviationCount) <
+            kMaxLinkCostFraction *
+                GetLinkCost(shard, {&own_, load - shard.load}, kCountDeviationCount)) {
+      // Other leaders may have chosen the same writer from the same view.
+      AddMove(shard, *writer, std::max(1.25 * writer->load, mean_load_) + shard.load,
+              "that node writes it, and the network has no spare bandwidth");
+      load -= shard.load;
+    }
+  }
 }
 
 // The busiest shard stays, since it would overload the next leader too.
@@ -170,7 +229,7 @@ MovePlanner::Node* MovePlanner::FindBusyLog(const std::string& zone, double load
   Node* best = nullptr;
   uint64_t best_rank = 0;
   for (Node& node : nodes_) {
-    if (has_spare_bandwidth_ && node.is_needed && node.record->zone() == zone &&
+    if (bandwidth_ == Bandwidth::kSpare && node.is_needed && node.record->zone() == zone &&
         !node.record->is_congested() && node.record->load() >= tuning_.busy_load &&
         node.GetRoom() >= load) {
       if (const uint64_t rank = HashText(node.record->address(), seed_); rank >= best_rank) {
@@ -182,17 +241,21 @@ MovePlanner::Node* MovePlanner::FindBusyLog(const std::string& zone, double load
   return best;
 }
 
-// Prefers the writers' zone. There, it prefers a busy log, then a sole writer, then a node that the
-// plan already uses, then a low load and few shards. The seed keeps the nodes of one failing
-// machine from all choosing the least load.
 MovePlanner::Node* MovePlanner::FindNodeWithRoom(const LedShard& shard) {
   const std::string zone = SelectZone(shard);
   if (Node* node = FindBusyLog(zone, shard.load)) {
     return node;
   }
-  if (Node* writer = FindSoleWriter(shard); writer != nullptr && writer->GetRoom() >= shard.load) {
-    return writer;
-  }
+  Node* const writer = FindCheapestWriter(shard, /*deviation_count=*/0);
+  Node* const light_node = FindLightNode(shard, zone);
+  return writer != nullptr && GetLinkCost(shard, *writer, 0) <= GetLinkCost(shard, *light_node, 0)
+             ? writer
+             : light_node;
+}
+
+// Prefers `zone`, then a node that the plan already uses, then a low load and few shards. The seed
+// keeps the nodes of one failing machine from all choosing the least load.
+MovePlanner::Node* MovePlanner::FindLightNode(const LedShard& shard, const std::string& zone) {
   const auto get_cost = [&](const Node& node) {
     const bool has_room = node.GetRoom() >= std::min(shard.load, node.record->capacity() / 2.0);
     const bool is_chosen = node.load > node.record->load();
@@ -224,6 +287,7 @@ void MovePlanner::AddMove(const LedShard& shard, Node& target, std::optional<dou
   target.load += shard.load;
   pb::Request::Move& request = moves_.emplace_back(shard.id, target.record->address()).request;
   request.set_load(shard.load);
+  request.set_state_bytes(shard.state_bytes);
   if (max_load) {
     request.set_max_load(*max_load);
   }

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "placement/bandwidth_history.h"
 #include "placement/member_table.h"
 #include "placement/placement_tuning.h"
 
@@ -17,6 +18,7 @@ struct LedShard {
   double load = 0;
   Duration tenure{};
   std::map<uint64_t, double> operation_counts = {};  // Recent, by the caller's process id.
+  uint64_t state_bytes = 0;
 };
 
 struct PlannedMove {
@@ -31,9 +33,9 @@ struct PlannedMove {
 class MovePlanner {
  public:
   // `seed` spreads the choices of different leaders. Fewer logs only save cost, and concentrate
-  // their bytes on a few machines, so busy logs attract shards only with `has_spare_bandwidth`.
+  // their bytes on a few machines, so busy logs attract shards only with spare `bandwidth`.
   MovePlanner(const PlacementTuning& tuning, const MemberTable& members, uint64_t seed,
-              bool has_spare_bandwidth);
+              Bandwidth bandwidth);
 
   // Returns the moves that lower the cost or relieve this node, if any.
   std::vector<PlannedMove> PlanImprovement(std::vector<LedShard> shards);
@@ -57,6 +59,12 @@ class MovePlanner {
   std::string SelectZone(const LedShard& shard) const;
   Node* FindBusyLog(const std::string& zone, double load);
   Node* FindNodeWithRoom(const LedShard& shard);
+  Node* FindLightNode(const LedShard& shard, const std::string& zone);
+  // Returns the cost for the network if `node` leads the shard, whose load `node.load` must omit.
+  // The node's share of the shard's operations is taken as higher by `deviation_count` deviations.
+  double GetLinkCost(const LedShard& shard, const Node& node, double deviation_count) const;
+  Node* FindCheapestWriter(const LedShard& shard, double deviation_count);
+  void PlanReturnToWriters(const std::vector<LedShard>& shards, double load);
   Node* FindSoleWriter(const LedShard& shard);
   bool IsFarFromWriters(const LedShard& shard) const;
   void PlanRelief(const std::vector<LedShard>& shards, double load);
@@ -67,7 +75,8 @@ class MovePlanner {
   const MemberTable& members_;
   const pb::MemberRecord& own_ = members_.own_record();
   const uint64_t seed_;
-  const bool has_spare_bandwidth_;
+  const Bandwidth bandwidth_;
+  double mean_load_ = 0;
   std::vector<Node> nodes_;  // The others that can lead, busiest first.
   bool is_own_log_needed_ = true;
   std::vector<PlannedMove> moves_;

@@ -1,12 +1,25 @@
 #include "placement/placement_service.h"
 
+#include "runtime/combinators.h"
+
 namespace deed {
+namespace {
+
+constexpr Duration kFirstExchangeTimeout = 1s;
+
+Task<bool> RunFirstExchange(Gossip& gossip) {
+  co_await gossip.ExchangeWithMany(kNoDeadline);
+  co_return true;
+}
+
+}  // namespace
 
 Task<> PlacementService::Start() {
   tasks.Spawn(balancer.Run());
   tasks.Spawn(gossip.Run());
   tasks.Spawn(health.Run());
-  co_return;
+  const Future<bool> exchange = SpawnFuture(tasks, RunFirstExchange(gossip));
+  co_await exchange.Wait(pool.runtime.GetTime() + kFirstExchangeTimeout);
 }
 
 Task<std::optional<pb::Reply>> PlacementService::Serve(const pb::Request& request,

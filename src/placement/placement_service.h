@@ -10,7 +10,8 @@ namespace deed {
 
 // The wiring of this layer, and its side of the requests of verified peers (S25).
 struct PlacementService {
-  // Only a server gossips, checks its health and moves its shards.
+  // Only a server gossips, checks its health and moves its shards. Returns once it has a view of
+  // the others: without one, it would take over every shard of a failed leader that it writes.
   Task<> Start();
 
   // Returns the reply, unless the request is for a shard that this node leads.

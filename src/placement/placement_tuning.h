@@ -28,9 +28,10 @@ struct PlacementTuning {
   double capacity = 1100;
   // It accepts optional moves only up to these bytes of resident manifests.
   uint64_t max_state_bytes = uint64_t{256} << 20;
-  // Logs are merged only after the network has had no queue for this long, also since the start.
-  // See journal/standard-fleet.md.
-  Duration min_uncongested_duration = 60s;
+  // Logs are merged only after the link has carried the fleet's current load for this long,
+  Duration min_uncongested_duration = 5s;
+  // and not for this long after it has had a queue. Shards move to their writers meanwhile.
+  Duration scarcity_duration = 60s;
   // Above this load a log writes at its flush interval, so further records cost no requests.
   double busy_load = 80;
 
@@ -39,7 +40,11 @@ struct PlacementTuning {
   // or once most of its timers fire this late.
   Duration max_thread_lag = 15ms;
   // Returns the CPU time of the calling thread. A simulated node has none.
-  std::optional<Duration> (*get_thread_cpu_time)() = [] { return std::optional<Duration>(); };
+  std::optional<Duration> (*get_thread_cpu_time)(Runtime&) = [](Runtime&) {
+    return std::optional<Duration>();
+  };
+  // Runs a fixed computation of about 25 us on the calling thread, and returns its duration.
+  Duration (*time_fixed_work)(Runtime&) = [](Runtime&) { return Duration::zero(); };
   // A degraded node tries again after this time, which doubles with each relapse.
   Duration degraded_duration = 30s;
 };

@@ -20,10 +20,13 @@ class SurgeDetector {
     };
     update_mean(recent_rate_, kRecentPeriod);
     if (recent_rate_ > kMinSurgeFactor * usual_rate_ + kMinSurgeRate && age_ > elapsed) {
-      surge_end_age_ = age_ + kBacklogDuration;
+      RecordBacklog();
     }
     update_mean(usual_rate_, kUsualPeriod);
   }
+
+  // Records that callers have had to wait, as for a takeover, or that their backlog still drains.
+  void RecordBacklog() { surge_end_age_ = age_ + kBacklogDuration; }
 
   // Returns true while the backlog of a surge may remain.
   bool IsRecent() const { return age_ < surge_end_age_; }

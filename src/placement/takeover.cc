@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -170,6 +169,20 @@ Task<Result<Takeover::State>> Takeover::ProbeLeader(TimePoint deadline) {
     }
     co_return State::kRecoveringLog;
   }
+  // After a restart of all servers, their views differ, and each would take every shard that it
+  // writes. The probe makes the bound server adopt the shard, which restores the former placement.
+  if (const std::optional<Route> restarted = FindRestartedLeader()) {
+    restarted_address_ = restarted->address;
+    if (IsOk(co_await SendProbe(*restarted, deadline)) && goal_ <= Goal::kReplacement) {
+      leader_ = {restarted->address, route.term + 1};
+      co_return State::kFoundRemoteLeader;
+    }
+    co_return State::kReadingBinding;
+  }
+  if (dependencies_.members.GetCurrentAddress(route.address) == own_address_ &&
+      !dependencies_.policy.is_draining()) {
+    goal_ = std::max(goal_, Goal::kReplacement);
+  }
   // The recovery probes a suspect while it loads, so that its timeout does not pass twice. In a
   // congested network most suspicions are false, and their loads would sustain the congestion.
   if (goal_ == Goal::kSealLeader || (route.address == std::exchange(suspect_address_, {}) &&
@@ -195,6 +208,16 @@ Task<Result<pb::Reply>> Takeover::SendProbe(Route route, TimePoint deadline) {
   probe.message.set_namespace_name(shard_.namespace_name());
   probe.message.set_route_term(route.term);
   co_return co_await dependencies_.peers.Call(route.address, probe, deadline);
+}
+
+std::optional<Route> Takeover::FindRestartedLeader() const {
+  const Route route = GetBoundRoute();
+  std::string address = dependencies_.members.GetCurrentAddress(route.address);
+  if (goal_ > Goal::kReplacement || address == route.address || address == own_address_ ||
+      address == restarted_address_) {
+    return std::nullopt;
+  }
+  return Route{std::move(address), route.term};
 }
 
 // The bound term was released for `successor`. Across a partition, a race for the binding would
@@ -230,6 +253,7 @@ Takeover::State Takeover::ReplaceLeader() {
 
 Task<Result<Takeover::State>> Takeover::AskForRelease(TimePoint deadline) {
   is_recovering_ = false;
+  dependencies_.conditions.PrepareKey();
   DEED_CO_ASSIGN_OR_RETURN(session_, co_await dependencies_.own_log.WaitForSession(deadline));
   DEED_CO_ASSIGN_OR_RETURN(const bool is_current, co_await LoadReplica(deadline));
   if (!is_current) {
@@ -241,8 +265,14 @@ Task<Result<Takeover::State>> Takeover::AskForRelease(TimePoint deadline) {
   request.message.set_release_term(loaded_term_);
   request.message.set_successor_address(own_address_);
   // The reply proves nothing. The loader looks for the release in the log.
-  std::ignore = co_await dependencies_.peers.Call(binding_.value.peer_address(), request, deadline);
-  DEED_CO_RETURN_IF_ERROR((co_await tail->PollView(deadline)).status());
+  const Result<pb::Reply> reply =
+      co_await dependencies_.peers.Call(binding_.value.peer_address(), request, deadline);
+  DEED_CO_RETURN_IF_ERROR(
+      (co_await (IsOk(reply) &&
+                         reply->own_position().log_id() == GetCurrentTerm(binding_.value).log_id()
+                     ? tail->ReadUpTo(reply->own_position().position(), deadline)
+                     : tail->PollView(deadline)))
+          .status());
   DEED_CO_RETURN_IF_ERROR(co_await loader_.CatchUp(deadline));
   co_return loader_.IsTermEnded() ? State::kBinding : State::kReadingBinding;
 }
@@ -287,7 +317,7 @@ Task<Result<Takeover::State>> Takeover::FollowRecovery(LogRecovery& recovery, Ti
   };
   DEED_CO_ASSIGN_OR_RETURN(const bool is_current,
                            co_await Race(runtime_, LoadReplica(deadline), wait_for_leader()));
-  if (!is_current) {
+  if (!is_current || FindRestartedLeader()) {
     co_return State::kProbingLeader;
   }
   for (bool is_last_view = false; !is_last_view && !loader_.IsTermEnded();) {
@@ -300,7 +330,7 @@ Task<Result<Takeover::State>> Takeover::FollowRecovery(LogRecovery& recovery, Ti
     }
   }
   if (loader_.IsTermEnded()) {
-    co_return State::kBinding;
+    co_return FindRestartedLeader() ? State::kProbingLeader : State::kBinding;
   }
   loaded_term_ = 0;
   co_await Sleep(runtime_, kPollInterval);
@@ -370,6 +400,7 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
   if (binding_.is_own_write) {
     runtime_.Count<"node.terms_bound">();
     if (is_recovering_) {
+      dependencies_.policy.surge().RecordBacklog();
       dependencies_.policy.RecordChange(
           {runtime_.GetWallTimeMs(), "takeover", FormatShardName(shard_.namespace_name()),
            fmt::format("from {} to {}", previous_address, own_address_),

@@ -88,6 +88,9 @@ class Takeover {
 
   Task<std::optional<std::string>> SelectSuccessor(std::string leader_address);
   Task<Result<pb::Reply>> SendProbe(Route route, TimePoint deadline);
+  // Returns the route to the new process of the bound server, unless that is this one or has
+  // failed.
+  std::optional<Route> FindRestartedLeader() const;
   Task<Result<State>> AwaitMove(Route successor, TimePoint deadline);
   Task<Result<State>> RecoverOwnTerm(TimePoint deadline);
   Task<Result<State>> FollowRecovery(LogRecovery& recovery, TimePoint deadline);
@@ -117,6 +120,7 @@ class Takeover {
   uint64_t loaded_term_ = 0;
   std::string suspect_address_;
   std::string sender_address_;
+  std::string restarted_address_;  // The last restarted leader that was probed.
   std::string delegated_address_;  // The last leader whose replacement was left to its successor.
   // The term that a released leader's successor is to bind, and the time that it has for that.
   uint64_t awaited_term_ = 0;

@@ -43,18 +43,20 @@ TEST_F(FailureDetectorTest, SlowObserverSuspectsNobody) {
 }
 
 TEST(CongestionDetectorTest, TellsSlowFromBusyAndIgnoresOnePause) {
-  for (const uint64_t work_count : {10, 40}) {
+  for (const Duration work_duration : {25us, 250us}) {
     CongestionDetector detector(15ms);
     for (int index = 0; index < 100; ++index) {
       const Duration lag = index == 20 ? 500ms : 0ms;
       detector.AddSample(lag, 100ms + lag, 10);
-      EXPECT_FALSE(detector.is_congested());
+      detector.AddWorkDuration(25us + lag);
+      EXPECT_FALSE(detector.is_congested() || detector.HasSlowedDown());
     }
     for (int count = 0; count < 6; ++count) {
-      detector.AddSample(50ms, 150ms, work_count);
+      detector.AddSample(50ms, 150ms, 10);  // A takeover is work that this count omits.
+      detector.AddWorkDuration(work_duration);
     }
     EXPECT_TRUE(detector.is_congested());
-    EXPECT_EQ(detector.HasSlowedDown(), work_count == 10);
+    EXPECT_EQ(detector.HasSlowedDown(), work_duration == 250us);
   }
 }
 
@@ -80,10 +82,11 @@ class MovePlannerTest : public testing::Test {
     return {ShardId(std::move(name)), load, 1min, {{writer_id, 5 * load}}};
   }
 
-  std::vector<std::string> Plan(std::vector<LedShard> shards) {
+  std::vector<std::string> Plan(std::vector<LedShard> shards,
+                                Bandwidth bandwidth = Bandwidth::kSpare) {
     std::vector<std::string> moves;
-    for (const auto& move : MovePlanner(tuning_, members_, 0, /*has_spare_bandwidth=*/true)
-                                .PlanImprovement(std::move(shards))) {
+    for (const auto& move :
+         MovePlanner(tuning_, members_, 0, bandwidth).PlanImprovement(std::move(shards))) {
       moves.push_back(move.shard.namespace_name() + ">" + move.address);
     }
     return moves;
@@ -121,10 +124,54 @@ TEST_F(MovePlannerTest, EvacuationAvoidsBusyLogsWithoutSpareBandwidth) {
   AddMember(2, "a", 300);
   AddMember(3, "a", 0);
   for (const bool has_spare_bandwidth : {true, false}) {
-    MovePlanner planner(tuning_, members_, 0, has_spare_bandwidth);
+    MovePlanner planner(tuning_, members_, 0,
+                        has_spare_bandwidth ? Bandwidth::kSpare : Bandwidth::kScarce);
     EXPECT_EQ(planner.PlanEvacuation({CreateShard("table", 150)}).at(0).address,
               has_spare_bandwidth ? "node2" : "node3");
   }
+}
+
+TEST_F(MovePlannerTest, EvacuationPrefersTheBusiestWriter) {
+  AddMember(1, "a", 200);
+  AddMember(2, "a", 150);
+  AddMember(3, "a", 200);
+  AddMember(4, "a", 200);
+  const LedShard shard{ShardId("table"), 40, 1min, {{3, 60}, {4, 140}}};
+  MovePlanner planner(tuning_, members_, 0, Bandwidth::kScarce);
+  EXPECT_EQ(planner.PlanEvacuation({shard}).at(0).address, "node4");
+}
+
+TEST_F(MovePlannerTest, ShardReturnsToOneOfItsWritersAndStaysThere) {
+  for (const uint64_t id : {1, 2, 3}) {
+    AddMember(id, "a", 200);
+  }
+  const LedShard own = CreateShard("own", 190);
+  EXPECT_THAT(Plan({own, {ShardId("table"), 10, 3s, {{2, 110}, {3, 90}}}}, Bandwidth::kScarce),
+              ElementsAre("table>node2"));
+  // Such counts are within the noise of two equal writers.
+  EXPECT_THAT(Plan({own, {ShardId("table"), 10, 1min, {{1, 18}, {2, 32}}}}, Bandwidth::kScarce),
+              IsEmpty());
+}
+
+TEST(BandwidthHistoryTest, SpareBandwidthNeedsASteadyLoadAndNoLastingQueue) {
+  const PlacementTuning tuning;
+  BandwidthHistory history(tuning);
+  const auto get_bandwidth_after = [&](Duration duration, LinkState link, uint64_t load) {
+    for (Duration time{}; time < duration; time += 100ms) {
+      history.AddSample(100ms, link, load / 10);
+    }
+    return history.GetBandwidth();
+  };
+  for (const uint64_t load : {500, 1000, 2000, 4000}) {
+    EXPECT_EQ(get_bandwidth_after(3s, LinkState::kSpare, load), Bandwidth::kUnknown);
+  }
+  EXPECT_EQ(get_bandwidth_after(5s, LinkState::kSpare, 4200), Bandwidth::kSpare);
+  EXPECT_EQ(get_bandwidth_after(1s, LinkState::kBusy, 4200), Bandwidth::kSpare);
+  EXPECT_EQ(get_bandwidth_after(3s, LinkState::kBusy, 4200), Bandwidth::kUnknown);
+  EXPECT_EQ(get_bandwidth_after(3s, LinkState::kCongested, 4200), Bandwidth::kScarce);
+  EXPECT_EQ(get_bandwidth_after(55s, LinkState::kSpare, 4200), Bandwidth::kScarce);
+  EXPECT_EQ(get_bandwidth_after(10s, LinkState::kSpare, 4200), Bandwidth::kSpare);
+  EXPECT_EQ(get_bandwidth_after(3s, LinkState::kBusy, 8000), Bandwidth::kScarce);
 }
 
 TEST_F(MovePlannerTest, KeepsItsShardsIfTheZoneNeedsItsLog) {
@@ -176,7 +223,7 @@ class PlacementTest : public testing::Test {
 TEST_F(PlacementTest, BusyLogsMergeAndReadersLearnTheRoutesByGossip) {
   const BackgroundLoad load(first_, "a");
   const BackgroundLoad other_load(second_, "b");
-  cluster_.scheduler().RunFor(PlacementTuning().min_uncongested_duration - 5s);
+  cluster_.scheduler().RunFor(PlacementTuning().min_uncongested_duration - 1s);
   EXPECT_EQ(ListLed(first_).size() * ListLed(second_).size(), 1);
   cluster_.scheduler().RunFor(20s);
   EXPECT_EQ(ListLed(first_).size() * ListLed(second_).size(), 0);
@@ -208,6 +255,33 @@ TEST_F(PlacementTest, LeaderTakesBackAShardWhoseSuccessorHasFailedAfterBindingIt
   sim::SimNode& restarted = cluster_.StartNode("second");
   cluster_.scheduler().RunFor(10s);
   EXPECT_EQ(ListLed(first_).size() + ListLed(restarted).size() + ListLed(third_).size(), 1);
+}
+
+TEST_F(PlacementTest, LogsMergeOnlyWithinTheMemoryOfTheReceiver) {
+  ASSERT_THAT(Publish(first_, "table", "part"), IsCommitted());
+  ASSERT_THAT(Publish(second_, "other", "part"), IsCommitted());
+  Balancer& balancer = first_.core().components().placement_service.balancer;
+  PlannedMove move{ShardId("table"), second_.address(), {}};
+  move.request.set_max_load(1000);
+  move.request.set_state_bytes(NodeOptions().buffer_limit_bytes / 2);
+  EXPECT_FALSE(first_.Run(balancer.MoveShard(move, first_.runtime().GetTime() + 10s)));
+  move.request.set_state_bytes(NodeOptions().buffer_limit_bytes / 4);
+  EXPECT_TRUE(first_.Run(balancer.MoveShard(move, first_.runtime().GetTime() + 10s)));
+}
+
+TEST_F(PlacementTest, ServerThatRestartsOnAnotherPortKeepsItsShards) {
+  for (const std::string name : {"a", "b", "c", "d"}) {
+    sim::SimNode& leader = cluster_.StartNode(name);
+    ASSERT_THAT(Publish(leader, name, "part"), IsCommitted());
+    cluster_.CrashNode(leader);
+    sim::NodeConfig config = cluster_.default_config();
+    config.options.server_id = name;
+    config.address = name + ":2";
+    sim::SimNode& restarted = cluster_.AddNode(config);
+    ASSERT_TRUE(restarted.Run(restarted.Start()).ok());
+    ASSERT_THAT(Publish(first_, name, "later"), IsCommitted());
+    EXPECT_THAT(ListLed(restarted), ElementsAre(name));
+  }
 }
 
 TEST_F(PlacementTest, ViewsJoinAgainAfterAPartitionThatOutlastsTheRecords) {
