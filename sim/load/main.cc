@@ -60,6 +60,9 @@ void AddLoadOptions(CLI::App& app, Parameters& parameters) {
   app.add_option("--partitions", workload.partitions_per_table,
                  "Of each table; a merge stays in one")
       ->check(CLI::Range(0, 1'000'000));
+  app.add_option("--properties", workload.uses_properties,
+                 "1 keeps the schema in the properties, and makes the partition the shard key")
+      ->check(CLI::Range(0, 1));
   app.add_option("--guarded-fraction", workload.guarded_insert_fraction,
                  "Of the new parts: those with a Require of the schema and a deduplication marker")
       ->check(fraction);

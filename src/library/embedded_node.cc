@@ -140,7 +140,7 @@ std::unique_ptr<PartWriter> EmbeddedNode::CreatePartWriter(std::chrono::millisec
 
 void EmbeddedNode::CommitAsync(Transaction transaction, Callback<Outcome> callback) {
   calls_->StartCall(std::move(callback), [this, transaction = std::move(transaction)]() mutable {
-    return service().Commit(std::move(transaction));
+    return CommitAndRecordDelimiter(std::move(transaction));
   });
 }
 
