@@ -48,3 +48,38 @@ all of them GETs. Parts that are merged away within the period cost nothing.
 Leaders do not share their copies. With one table and seven snapshots under eight leaders, of which a tenth of the parts
 survive, the store holds 7.99 times the distinct live bytes. Sharing needs packs that are named by their content, and equal batches on
 all leaders.
+
+## Erased epochs
+
+**Problem.** A request was executed only after a few rounds in which no log received a shard or an old object. Seven bugs were workloads that
+never leave such rounds. Three got a special case each, with lists of pending shards and objects in the heads, and four stayed open.
+The cause was that a receiver knew nothing about what it received, so it had to assume the worst.
+
+| Option | Verdict |
+|---|---|
+| A leader copies an older object before it accepts a reference to it | Not built. Work would strictly shrink, but every rename, clone and snapshot would need a second path that waits for reads and writes, and a snapshot would copy a whole table. |
+| More kinds of pending lists | Rejected. Each of the four bugs needs another one, and moves between leaders would still restart the count. |
+| Times instead of epochs | Rejected. One step of the store's clock would let an erasure succeed early. |
+| The evidence travels with the shard and the copy (S123) | Chosen. It is 3 bytes in a copied span, and one small message in a shard's state. |
+
+A shard that has reached the request's epoch loses it only by a copy from a shard that has not, or by a split or a join. So progress is monotonic except for
+a part that is renamed from shard to shard faster than any leader can copy it. `model/erasure.pml` has 3.3 million states, and catches six mutants.
+
+A first design marked a copy only with its shard's epoch. Two shards that keep renaming parts to each other then undo each other's verification for ever.
+So a verification also stores the version index that it has covered, and the second one succeeds.
+
+This replaced the partial reports, both pending lists, the serials of the repacker's queue, the repack of unconfirmed objects, and the comparison of two nodes' clocks.
+A leader now starts only once its log has joined the round after the request.
+
+## Parts in runs
+
+The repacker had an index of all parts by object, which needs memory for every manifest.
+
+| Option | Verdict |
+|---|---|
+| An entry in the runs for each span | Not built. Every flush and compaction would write it, and each removal would need a second shadow. |
+| Only scans | Rejected by calculation. Most garbage is in segments of the last ten minutes, and finding it would read all runs that often. |
+| The index is limited to 64 MiB, and scans handle the rest | Chosen. The scan already existed for unloading. |
+
+A scan is due when a tenth of the shard's bytes are untracked garbage, so its cost follows the bytes that it frees. A successor indexes the stored parts only if they fit.
+Otherwise its predecessor's sparse segments wait for the next scan, at most one erasure period.

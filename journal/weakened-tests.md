@@ -152,3 +152,12 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 |---|---|---|
 | `KnownBugSealReplacesASegmentIfTheStoreTurnsUnsafeAfterItsCheck` must now pass, under a new name | Stricter | S131. A new expected failure shows the concurrent case. |
 | The drain test accepts no probe key, and the garbage check only one of a running verifier | Stricter | A retirement deletes the key. |
+
+## Erased epochs
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `ErasureSummaryTest` and `ErasureProgressTest` no longer test partial reports | Replaced | Those are gone. The new cases test two cuts, an unfolded log and a sealed tail, and the simulator checks S123 at every change. |
+| `PauseStopsTheRepackOfUnconfirmedObjects` and the script `paused_collector_repacks_unconfirmed_objects` are deleted | Replaced | That repack is gone. `PauseStopsTheRepackOfARequest` tests the pause, and that the repack follows its end. |
+| The mutant `erasure_ignores_pending_entries` is deleted | Replaced | Six mutants cover the new rules. |
+| `CatalogRunTest` does not unload its table | Equal | A table with runs could not be unloaded before, and unloaded shards are not joined. |

@@ -44,6 +44,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "views.pml": [[]],
     "upgrade.pml": [[]],
     "discard.pml": [[]],
+    "erasure.pml": [[]],
     "copy_sources.pml": [[]],
     "backup.pml": [[]],
     "import.pml": [[]],

@@ -372,9 +372,6 @@ void AddViews(RandomSource& random, Settings& settings) {
   }
 }
 
-// Erasure and the repacker do not handle stored parts yet.
-constexpr double kFlushProbability = 0;
-
 // Makes each leader flush after a few parts.
 void AddCatalogRuns(RandomSource& random, Settings& settings) {
   for (NodeConfig& node : settings.nodes) {
@@ -382,6 +379,8 @@ void AddCatalogRuns(RandomSource& random, Settings& settings) {
     catalog.flush_bytes = random.DrawSize(1, 4096);
     VarySize(random, catalog.max_resident_bytes, 256, 8192);
     VarySize(random, catalog.max_flush_bytes, 512, 8192);
+    VarySize(random, node.tuning.repack.tracked_manifest_bytes, 1, 16'384);
+    VarySize(random, node.tuning.repack.max_scanned_range_count, 4, 64);
     VarySize(random, catalog.cache_bytes, 1, 65'536);
     VarySize(random, catalog.runs.block_bytes, 1, 2048);
     VarySize(random, catalog.runs.run_bytes, 256, 4096);
@@ -433,7 +432,7 @@ Settings DrawSettings(RandomSource& random) {
   if (random.DrawBool(0.3)) {
     AddViews(random, settings);
   }
-  if (kFlushProbability > 0 && random.DrawBool(kFlushProbability)) {
+  if (random.DrawBool(0.7)) {
     AddCatalogRuns(random, settings);
   }
   return settings;

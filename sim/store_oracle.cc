@@ -143,6 +143,8 @@ void StoreOracle::ApplySegment(const pb::Segment& segment) {
       }
     }
     catalog_.ApplyChange(change, segment.slot());
+    erasure_.ObserveChange(change, segment.slot(), catalog_.GetShard(change.namespace_name()),
+                           collector_state_.announced_round());
   }
 }
 

@@ -16,6 +16,7 @@
 #include "format/envelope.h"
 #include "format/records.pb.h"
 #include "sim/catalog_oracle.h"
+#include "sim/erasure_oracle.h"
 #include "sim/marker_oracle.h"
 #include "sim/reporter.h"
 
@@ -72,6 +73,7 @@ class StoreOracle {
 
   Reporter& reporter_;
   CatalogOracle& catalog_;
+  ErasureOracle erasure_{reporter_};
   const Duration retention_;
   MarkerOracle markers_{reporter_};
   std::map<LogId, LogModel> logs_;

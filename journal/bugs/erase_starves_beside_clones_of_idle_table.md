@@ -1,4 +1,4 @@
-# Clones from an idle table keep an erasure from finishing (open)
+# Clones from an idle table kept an erasure from finishing
 
 **Found by** the model-run `test_fixes3` test of 2027-01-09, on commit 573b3c9.
 
@@ -8,6 +8,6 @@ A client clones a part of an unloaded table every 0.5 s. With the table loaded, 
 **Cause**, from reading. Each clone makes the old pack pending again. Only the leader of its source copies that pack, and the erasure wakes
 idle tables only after its first request.
 
-**Attempts.** None. Untried: waking them before that request.
+**Fix.** [Erased epochs](../erasure.md#erased-epochs) (S123).
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name, and `ErasureTest.FinishesWhileAPartOfAnUnloadedTableIsCloned`.

@@ -1,4 +1,4 @@
-# Commands that clone parts keep an erasure from finishing (open)
+# Commands that clone parts kept an erasure from finishing
 
 **Found by** the model-run `test_fixes3` test of 2027-01-09, on commit 573b3c9.
 
@@ -7,6 +7,6 @@
 
 **Cause**, from reading. Each command leaves a sealed log without a partial report (S35), which ends the sequence of consecutive cuts.
 
-**Attempts.** None. Untried: a final report when a command closes its log.
+**Fix.** [Erased epochs](../erasure.md#erased-epochs) (S123).
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name, and `ErasureTest.FinishesWhileCommandsCloneAPart`.

@@ -1,4 +1,4 @@
-# Renames in new tables keep an erasure from finishing (open)
+# Renames in new tables kept an erasure from finishing
 
 **Found by** the model-run `test_fixes3` test of 2027-01-09, on commit 573b3c9.
 
@@ -8,6 +8,6 @@ A client creates a table every 0.5 s, and renames its part. Without the rename, 
 **Cause**, from reading. The renamed part has a write time, so `HasOnlyNewObjects` is false, and `ErasureProgress::RecordChange` suspends the
 partial reports (S35), although the object is later than the request.
 
-**Attempts.** None. Untried: tracking the age of each object instead of that of the part.
+**Fix.** [Erased epochs](../erasure.md#erased-epochs) (S123).
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name, and `ErasureTest.FinishesWhileNewTablesRenameTheirPartsAndAreDropped`.

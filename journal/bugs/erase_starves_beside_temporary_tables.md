@@ -1,4 +1,4 @@
-# Temporary tables keep an erasure from finishing (open)
+# Temporary tables kept an erasure from finishing
 
 **Found by** the model-run `test_fixes3` test of 2027-01-09, on commit 573b3c9.
 
@@ -8,6 +8,6 @@ A client creates and drops a table every 0.5 s. With permanent drops, the erasur
 **Cause**, from reading. The drop adds retained parts to a pending shard, which suspends the partial reports
 [as a rename does](erase_starves_beside_renames_in_new_tables.md).
 
-**Attempts.** None. Untried: the same change.
+**Fix.** [Erased epochs](../erasure.md#erased-epochs) (S123).
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name, and `ErasureTest.FinishesWhileNewTablesRenameTheirPartsAndAreDropped`.

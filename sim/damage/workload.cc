@@ -37,6 +37,12 @@ DamageWorkload::DamageWorkload(Cluster& cluster, RandomSource& random, Reporter&
   if (random.DrawBool(0.25)) {
     config.tuning.unload = {.idle_timeout = 2s, .min_led_time = 2s};
   }
+  if (random.DrawBool(0.5)) {
+    CatalogTuning& catalog = config.tuning.leader.catalog;
+    catalog.flush_bytes = random.DrawSize(1, 2048);
+    catalog.runs.run_bytes = random.DrawSize(256, 8192);
+    catalog.compaction = {.merge_width = random.DrawSize(2, 8), .min_class_bytes = 1024};
+  }
 }
 
 bool DamageWorkload::StartNodes() {

@@ -54,6 +54,9 @@ Status NamespaceState::LoadPiece(DecodedPiece decoded) {
   }
   last_index_ = std::max(last_index_, piece.last_index());
   isolated_index_ = std::max(isolated_index_, piece.isolated_index());
+  if (piece.has_erasure()) {
+    parts_.set_erasure(ErasureState::Decode(piece.erasure()));
+  }
   if (piece.has_horizon()) {
     SetHorizon(piece.horizon());
   }
@@ -102,6 +105,7 @@ void NamespaceState::AdoptParts(NamespaceState base, const std::set<std::string>
       DEED_CHECK(base.BindPart(std::move(part)).ok());
     }
   }
+  base.parts_.set_erasure(parts_.erasure().value_or(ErasureState()));
   parts_ = std::move(base.parts_);
   operation_index_ = std::move(base.operation_index_);
   expiry_index_ = std::move(base.expiry_index_);
@@ -131,6 +135,7 @@ NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
           .drop_list = parts_.has_drops() ? std::optional(parts_.drop_list()) : std::nullopt,
           .isolated_index = isolated_index_,
           .partner_links = partners_.GetLinks(),
+          .erasure = parts_.erasure(),
           .catalog_runs = parts_.runs().GetRuns(),
           .shadows = std::move(shadows)};
 }
@@ -286,6 +291,9 @@ Status NamespaceState::ApplyHeader(const pb::Change& header, const pb::Slot& slo
   }
   if (header.has_receipt_edit()) {
     DEED_RETURN_IF_ERROR(receipts_.ApplyEdit(header.receipt_edit()));
+  }
+  if (header.has_erasure()) {
+    parts_.set_erasure(ErasureState::Decode(header.erasure()));
   }
   if (header.has_horizon()) {
     SetHorizon(header.horizon());

@@ -40,6 +40,7 @@ struct NamespaceSnapshot {
   std::optional<pb::DropList> drop_list;
   uint64_t isolated_index = 0;
   std::vector<pb::PartnerLink> partner_links = {};
+  std::optional<ErasureState> erasure = {};
   std::vector<Shadow> removed_parts = {};  // Empty, or one for each of `removed_names`.
   std::vector<CatalogRunPointer> catalog_runs = {};
   std::vector<pb::Shadow> shadows = {};

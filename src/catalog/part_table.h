@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "catalog/block_set.h"
 #include "catalog/catalog_run_list.h"
+#include "catalog/erasure_state.h"
 #include "catalog/name_key.h"
 #include "format/records.pb.h"
 #include "format/serialized_part.h"
@@ -115,6 +116,9 @@ class PartTable {
   size_t serialized_bytes() const { return serialized_bytes_; }  // Of the resident parts.
   // The memory that a flush would free.
   size_t flushable_bytes() const { return flushable_bytes_; }
+  // Unset before the first change in format version 4.
+  const std::optional<ErasureState>& erasure() const { return erasure_; }
+  void set_erasure(const ErasureState& state) { erasure_ = state; }
 
  private:
   struct Totals {
@@ -145,6 +149,7 @@ class PartTable {
   std::shared_ptr<const pb::DropList> drop_list_;  // Null if it is empty.
   size_t serialized_bytes_ = 0;
   size_t flushable_bytes_ = 0;
+  std::optional<ErasureState> erasure_;
   Totals resident_;
   CatalogRunList runs_;
   std::shared_ptr<ShadowMap> shadows_;  // Null before the first.

@@ -192,7 +192,9 @@ class Planner {
         CheckPresent(source, mutation, mutation.source_namespace(), mutation.source_name());
     const pb::Mutation::Type type = mutation.type();
     if (!refusal && (type == pb::Mutation::RENAME || type == pb::Mutation::CLONE)) {
-      refusal = CopyToTarget(mutation, *source);
+      refusal = CopyToTarget(
+          mutation,
+          *(input_.copied_parts.contains(index) ? source : PrepareForCopy(mutation, source)));
     }
     if (!refusal && (type == pb::Mutation::RENAME || type == pb::Mutation::REMOVE)) {
       drafts_.at(mutation.source_namespace()).Remove(mutation.source_name());
@@ -245,7 +247,9 @@ class Planner {
       if (!work_.SpendOnRebuilding(part->bytes().size())) {
         return std::nullopt;
       }
-      contents.push_back(SerializePart(GetFieldsForCopy(*part, span_buffer_))->DecodeContent());
+      contents.push_back(
+          SerializePart(GetFieldsForCopy(*PrepareForCopy(mutation, part), span_buffer_))
+              ->DecodeContent());
       draft.Remove(source.name());
     }
     if (MaybeRefusal refusal = CheckTargetAbsent(mutation)) {
@@ -329,17 +333,32 @@ class Planner {
       return Refusal{pb::Receipt::NOT_FOUND,
                      fmt::format("namespace {} was never written", QuoteText(source))};
     }
-    return is_local ? CopyParts(drafts_.at(source).GetParts("", work_.max_part_count()), target)
-                    : CopyParts(copied->second, target);
+    if (!is_local) {
+      return CopyParts(copied->second, target);
+    }
+    std::vector<PartPointer> parts = drafts_.at(source).GetParts("", work_.max_part_count());
+    return CopyParts(parts, target, &mutation);
   }
 
-  MaybeRefusal CopyParts(const std::vector<PartPointer>& parts, Draft& target) {
+  // S123. `part` is from the draft of the source. Its state does not cover this operation's parts.
+  PartPointer PrepareForCopy(const pb::Mutation& mutation, PartPointer part) const {
+    const auto& erasure = drafts_.at(mutation.source_namespace()).table().erasure();
+    return erasure && part->operation_id() != operation_.operation_id()
+               ? AddErasedEpochs(*erasure, std::move(part))
+               : part;
+  }
+
+  // `local_snapshot` is null if another leader has read `parts`.
+  MaybeRefusal CopyParts(const std::vector<PartPointer>& parts, Draft& target,
+                         const pb::Mutation* local_snapshot = nullptr) {
     work_.SpendOnParts(parts.size());
     for (auto part = parts.begin(); part != parts.end() && !work_.IsExceeded(); ++part) {
       if (MaybeRefusal refusal = has_snapshot_ ? snapshot_budget_.Spend(**part) : std::nullopt) {
         return refusal;
       }
-      Bind(target, GetFieldsForCopy(**part, span_buffer_, /*is_snapshot=*/true));
+      const PartPointer source =
+          local_snapshot == nullptr ? *part : PrepareForCopy(*local_snapshot, *part);
+      Bind(target, GetFieldsForCopy(*source, span_buffer_, /*is_snapshot=*/true));
     }
     target.MarkWritten();  // The snapshot of an empty table can be restored.
     has_snapshot_ = true;

@@ -23,7 +23,7 @@ pb::Reply AnswerResolve(const NamespaceState& state, const pb::Request& request,
   const pb::Request::Resolve& resolve = request.resolve();
   pb::Reply reply = MakeReply(pb::Reply::OK);
   if (const PartPointer part = FindReferencedPart(state, resolve, blocks)) {
-    *reply.add_parts() = part->Decode();
+    *reply.add_parts() = PrepareForCopy(state, resolve, part)->Decode();
     return reply;
   }
   const std::optional<uint64_t> index = ParseVersionIndex(resolve.version());
@@ -93,6 +93,18 @@ PartPointer FindReferencedPart(const NamespaceState& state, const pb::Request::R
   return part != nullptr || !resolve.has_version()
              ? part
              : FindRetainedPart(state.part_table(), resolve.name(), resolve.version(), blocks);
+}
+
+PartPointer PrepareForCopy(const NamespaceState& state, const pb::Request::Resolve& resolve,
+                           PartPointer part) {
+  std::optional<ErasureState> erasure = state.part_table().erasure();
+  if (part == nullptr || !resolve.needs_reference() || !erasure) {
+    return part;
+  }
+  if (resolve.has_version()) {  // A verification can miss a part that becomes a retained one.
+    erasure->verified_epoch = erasure->erased_epoch;
+  }
+  return AddErasedEpochs(*erasure, std::move(part));
 }
 
 pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,

@@ -28,4 +28,8 @@ PartPointer FindReferencedPart(const NamespaceState& state, const pb::Request::R
 pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
                       uint64_t min_removal_time_ms, BlockSet& blocks);
 
+// Returns `part`, the result of `resolve`, with its erased epochs if it may be copied (S123).
+PartPointer PrepareForCopy(const NamespaceState& state, const pb::Request::Resolve& resolve,
+                           PartPointer part);
+
 }  // namespace deed

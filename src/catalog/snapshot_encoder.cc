@@ -53,6 +53,9 @@ std::string SnapshotEncoder::EncodePiece(size_t target_bytes) {
     header.set_isolated_index(snapshot_.isolated_index);
     header.mutable_partner_links()->Add(snapshot_.partner_links.begin(),
                                         snapshot_.partner_links.end());
+    if (snapshot_.erasure) {
+      *header.mutable_erasure() = snapshot_.erasure->Encode();
+    }
     if (snapshot_.horizon) {
       *header.mutable_horizon() = *snapshot_.horizon;
     }

@@ -19,7 +19,8 @@ SpanFields ReadSpan(std::string_view bytes) {
           .size = reader.ReadInteger(pb::Span::kSizeFieldNumber),
           .object_size = reader.ReadInteger(pb::Span::kObjectSizeFieldNumber),
           .write_time_ms = reader.ReadInteger(pb::Span::kWriteTimeMsFieldNumber),
-          .is_shared = reader.ReadInteger(pb::Span::kIsSharedFieldNumber) != 0};
+          .is_shared = reader.ReadInteger(pb::Span::kIsSharedFieldNumber) != 0,
+          .erased_epoch = reader.ReadInteger(pb::Span::kErasedEpochFieldNumber)};
 }
 
 void AppendSpan(const SpanFields& span, std::string& output) {
@@ -30,6 +31,7 @@ void AppendSpan(const SpanFields& span, std::string& output) {
   AppendInteger(pb::Span::kObjectSizeFieldNumber, span.object_size, output);
   AppendInteger(pb::Span::kWriteTimeMsFieldNumber, span.write_time_ms, output);
   AppendInteger(pb::Span::kIsSharedFieldNumber, span.is_shared ? 1 : 0, output);
+  AppendInteger(pb::Span::kErasedEpochFieldNumber, span.erased_epoch, output);
   EndField(start, output);
 }
 
@@ -196,16 +198,22 @@ PartPointer LocateSpans(PartPointer part, const ObjectId& object, uint64_t offse
   if (std::ranges::none_of(spans, &std::string_view::empty, &SpanFields::object_id)) {
     return part;
   }
-  std::string span_buffer;
-  span_buffer.reserve(spans.size() * kTypicalSpanBytes);
   for (SpanFields& span : spans) {
     if (span.object_id.empty()) {
       span.object_id = object.encoded();
       span.offset += offset;
     }
+  }
+  return ReplaceSpans(*part, spans);
+}
+
+PartPointer ReplaceSpans(const SerializedPart& part, std::span<const SpanFields> spans) {
+  std::string span_buffer;
+  span_buffer.reserve(spans.size() * kTypicalSpanBytes);
+  for (const SpanFields& span : spans) {
     AppendSpan(span, span_buffer);
   }
-  PartFields fields = part->GetFields();
+  PartFields fields = part.GetFields();
   fields.content.spans = span_buffer;
   return SerializePart(fields);
 }

@@ -7,6 +7,7 @@
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -23,6 +24,7 @@ struct SpanFields {
   uint64_t object_size = 0;
   uint64_t write_time_ms = 0;
   bool is_shared = false;
+  uint64_t erased_epoch = 0;
 };
 
 struct ContentFields {
@@ -100,6 +102,8 @@ PartFields GetFieldsForCopy(const SerializedPart& part, std::string& span_buffer
 
 // Returns `part` without files and spans, as a listing has it.
 PartPointer SummarizePart(const SerializedPart& part, bool keeps_attributes = true);
+
+PartPointer ReplaceSpans(const SerializedPart& part, std::span<const SpanFields> spans);
 
 // Returns `part`, with each span that has no object id moved to `offset` in `object`.
 PartPointer LocateSpans(PartPointer part, const ObjectId& object, uint64_t offset);

@@ -16,6 +16,9 @@ namespace {
 constexpr Duration kRoundTimeout = 30min;
 constexpr Duration kStateTimeout = 10s;
 constexpr Duration kMinRenewalInterval = 1s;
+// While rounds have work, a failed actor is replaced within a round. Nodes poll the state this
+// often.
+constexpr Duration kMaxBusyRenewalInterval = 5s;
 // A claim is renewed, and expires, after these multiples of the renewal interval.
 constexpr double kRenewalFactor = 1.5;
 constexpr double kClaimTimeoutFactor = 2.25;
@@ -112,12 +115,18 @@ class Collector::Actor {
 
   TimePoint GetStateDeadline() { return runtime_.GetTime() + kStateTimeout; }
   Duration ScaleInterval(double factor) const {
-    return std::chrono::duration_cast<Duration>(factor * renewal_interval_);
+    return std::chrono::duration_cast<Duration>(
+        factor *
+        (is_busy_ ? std::min(renewal_interval_, kMaxBusyRenewalInterval) : renewal_interval_));
   }
   bool HasClaim() const { return state_.value().claim_actor_id() == state_.actor_id(); }
 
   Task<> RunInBackground() {
-    co_await Sleep(runtime_, runtime_.AddJitter(context_.options.interval));
+    // A node that restarts more often than this delay must still be able to replace the actor.
+    if (const pb::CollectorState* polled = context_.host.GetPolledState();
+        polled == nullptr || polled->claim_actor_id() == 0) {
+      co_await Sleep(runtime_, runtime_.AddJitter(context_.options.interval));
+    }
     while (true) {
       co_await AcquireClaim();
       runtime_.Count<"gc.claims">();
@@ -132,14 +141,18 @@ class Collector::Actor {
   Task<> AcquireClaim() {
     uint64_t renewal_count = 0;
     TimePoint renewal_time = runtime_.GetTime();
-    TimePoint expiry_time;
-    const auto claim = [&](pb::CollectorState& state) {
-      if (renewal_count != state.claim_renewal_count()) {
-        renewal_count = state.claim_renewal_count();
+    Duration timeout{};
+    is_busy_ = true;
+    const auto is_expired = [&](const pb::CollectorState& state) {
+      if (std::exchange(renewal_count, state.claim_renewal_count()) !=
+          state.claim_renewal_count()) {
         renewal_time = runtime_.GetTime();
       }
-      expiry_time = renewal_time + std::chrono::milliseconds(state.claim_timeout_ms());
-      if (runtime_.GetTime() < expiry_time || context_.host.IsDegraded()) {
+      timeout = std::chrono::milliseconds(state.claim_timeout_ms());
+      return runtime_.GetTime() >= renewal_time + timeout;
+    };
+    const auto claim = [&](pb::CollectorState& state) {
+      if (!is_expired(state) || context_.host.IsDegraded()) {
         return false;
       }
       state.set_claim_actor_id(state_.actor_id());
@@ -148,26 +161,42 @@ class Collector::Actor {
       return true;
     };
     while (true) {
-      if (!(co_await state_.Update(claim, GetStateDeadline())).ok()) {
-        renewal_time = runtime_.GetTime();  // An outage of the store stops renewals too.
-      } else if (HasClaim() && !context_.host.IsDegraded()) {
-        co_return;
+      // The node's polls show the renewals at no cost, and keep the pool clock from losing time.
+      if (const pb::CollectorState* polled = context_.host.GetPolledState();
+          polled != nullptr && polled->claim_renewal_count() > renewal_count) {
+        state_.UpdateAnchor(*polled);
+        is_expired(*polled);
       }
-      const TimePoint poll_time = runtime_.GetTime() + runtime_.AddJitter(3 * renewal_interval_);
-      co_await SleepUntil(expiry_time > runtime_.GetTime() ? std::min(poll_time, expiry_time)
-                                                           : poll_time);
+      if (runtime_.GetTime() >= renewal_time + timeout && !context_.host.IsDegraded()) {
+        if (!(co_await state_.Read(GetStateDeadline())).ok() ||
+            !(co_await state_.Update(claim, GetStateDeadline())).ok()) {
+          renewal_time = runtime_.GetTime();  // An outage of the store stops renewals too.
+        } else if (HasClaim() && !context_.host.IsDegraded()) {
+          co_return;
+        }
+      }
+      co_await Sleep(runtime_, runtime_.AddJitter(kMinRenewalInterval));
     }
   }
 
   // Returns when another actor has the claim, or the node is degraded. Every write of the claimant
   // renews it.
   Task<> RenewClaim() {
-    const Duration period = ScaleInterval(kRenewalFactor);
+    const auto renew = [this](pb::CollectorState& state) {
+      state.set_claim_timeout_ms(ToMilliseconds(ScaleInterval(kClaimTimeoutFactor)));
+      return state.claim_actor_id() == state_.actor_id();
+    };
     while (HasClaim() && !context_.host.IsDegraded()) {
+      // The stored timeout is shorter or longer than the current one until the next renewal.
+      const auto period =
+          std::min(ScaleInterval(kRenewalFactor),
+                   std::chrono::duration_cast<Duration>(
+                       kRenewalFactor / kClaimTimeoutFactor *
+                       static_cast<double>(state_.value().claim_timeout_ms()) * 1ms));
       const TimePoint due_time = state_.last_write_time() + period;
       if (runtime_.GetTime() < due_time) {
         co_await SleepUntil(std::min(due_time, runtime_.GetTime() + kMinRenewalInterval));
-      } else if (!(co_await WriteState(GetStateDeadline())).ok()) {
+      } else if (!(co_await state_.Update(renew, GetStateDeadline())).ok()) {
         co_await Sleep(runtime_, period);
       }
     }
@@ -179,6 +208,8 @@ class Collector::Actor {
       const TimePoint start_time = runtime_.GetTime();
       const Result<RoundOutcome> outcome = co_await RunRound(context_, start_time + kRoundTimeout);
       round_ended_.NotifyAll();
+      is_busy_ = outcome.ok() ? !outcome->is_idle
+                              : CheckRunnable(state_.value(), state_.GetClockMs()).ok();
       interval_factor =
           outcome.ok() && outcome->is_idle
               ? std::min(2 * interval_factor, context_.tuning.max_idle_interval_factor)
@@ -215,6 +246,7 @@ class Collector::Actor {
   ActorContext context_;
   StateRegister& state_;
   const Duration renewal_interval_;
+  bool is_busy_ = true;  // The latest round had work.
   Condition round_ended_;
   TaskScope background_;
 };

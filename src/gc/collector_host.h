@@ -8,6 +8,10 @@
 
 namespace deed {
 
+namespace pb {
+class CollectorState;
+}  // namespace pb
+
 // What a collector actor needs from the node that runs it.
 class CollectorHost {
  public:
@@ -15,6 +19,9 @@ class CollectorHost {
 
   // Returns true while the node is far slower than its peers, which should then run the rounds.
   virtual bool IsDegraded() const { return false; }
+
+  // Returns the result of the node's latest poll of `gc/state`, or null.
+  virtual const pb::CollectorState* GetPolledState() const { return nullptr; }
 
   // Returns true if the node at `peer_address` answers a ping within a short timeout.
   virtual Task<bool> IsReachable(std::string peer_address) = 0;

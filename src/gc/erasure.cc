@@ -18,15 +18,14 @@ namespace {
 
 // After the leaders have released an object, S18 delays its condemnation by at most these rounds.
 constexpr int kCondemnationRoundCount = 3;
-constexpr uint64_t kMaxRequestsPerRound = 1000;
 constexpr Duration kRoundSpacing = 100ms;
 constexpr Duration kWithdrawalTimeout = 5s;
 
-// Returns the logs that SummarizeErasure ignores.
+// The tails of these logs may have records from before the request.
 std::set<uint64_t> GetSealedLogIds(const pb::IndexRoot& root) {
   std::set<uint64_t> log_ids;
   for (const pb::LogCut& cut : root.cut()) {
-    if (cut.has_sealed() && cut.sealed().terms().empty()) {
+    if (cut.has_sealed()) {
       log_ids.insert(cut.log_id());
     }
   }
@@ -101,7 +100,7 @@ class Erasure {
       }
       // Leaders remember the numbers. A repair of the state resets them, but not the round.
       request_number_ = std::max(state.erasure_request_number() + 1,
-                                 state.announced_round() * kMaxRequestsPerRound);
+                                 state.announced_round() * kMaxErasureRequestsPerRound);
       state.set_erasure_request_number(request_number_);
       state.set_bounded_erasure_number(request_number_);
       // The request replaces those of concurrent erasures.
@@ -207,7 +206,8 @@ class Erasure {
     std::string blocker = "no round has committed";
     while (true) {
       const Result<CommittedIndex> index = co_await RunStep({});
-      if (index.ok() && index->root->erasure().erased_request_number() >= request_number_) {
+      if (index.ok() &&
+          index->root->erasure().erased_epoch() >= GetErasureRequestEpoch(request_number_)) {
         sealed_log_ids_ = GetSealedLogIds(*index->root);
         co_return true;
       }

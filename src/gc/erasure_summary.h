@@ -2,21 +2,21 @@
 #pragma once
 
 #include <cstdint>
-#include <string_view>
 #include <vector>
 
 #include "format/collector.pb.h"
-#include "runtime/hash.h"
 
 namespace deed {
 
 struct LogStatus;
 
-// Bounds the lists of one report.
-inline constexpr size_t kMaxPendingErasureCount = 1024;
+// The number of a request is at least this multiple of the round that was announced before it.
+inline constexpr uint64_t kMaxErasureRequestsPerRound = 1000;
 
-// For a shard's name or an encoded object id. A collision only delays an erasure.
-inline uint32_t HashPendingName(std::string_view name) { return ComputeCrc32c(name); }
+// Returns an epoch that is announced after the request with `number`.
+inline uint64_t GetErasureRequestEpoch(uint64_t number) {
+  return number / kMaxErasureRequestsPerRound + 1;
+}
 
 // Returns the number of the request that leaders must execute, or 0.
 inline uint64_t GetActiveErasureRequest(const pb::CollectorState& state) {

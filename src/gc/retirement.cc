@@ -48,6 +48,18 @@ Task<Result<bool>> IsTermListed(ActorContext& actor, LogId log, const pb::Namesp
   co_return binding->value.terms(0).term() <= term.term();
 }
 
+// S123: the first change of a term states its epoch, and so does each one that lowers it.
+uint64_t GetErasedEpoch(const LogView& view) {
+  uint64_t epoch =
+      view.head.checkpoint_number() == 0 ? UINT64_MAX : view.head.erasure().erased_epoch();
+  for (const SegmentPointer& segment : view.segments) {
+    for (const pb::Change& change : segment->changes()) {
+      epoch = change.has_erasure() ? std::min(epoch, change.erasure().erased_epoch()) : epoch;
+    }
+  }
+  return epoch;
+}
+
 Task<> AdoptNamespaces(ActorContext& actor, std::vector<std::string> names) {
   const auto adopt = [&](size_t index) -> Task<Status> {
     const Status status =
@@ -79,6 +91,7 @@ Task<Result<pb::LogCut::Sealed>> DescribeSealedLog(PoolAccess& pool, LogId log, 
     InsertTerms(unnamed->terms(), terms);
   }
   pb::LogCut::Sealed sealed;
+  sealed.set_erased_epoch(GetErasedEpoch(view));
   sealed.set_seal_position(view.end_position);
   sealed.mutable_extra_seals()->Add(view.extra_seals.begin(), view.extra_seals.end());
   sealed.mutable_copied_slots()->Add(view.copied_slots.begin(), view.copied_slots.end());

@@ -33,6 +33,9 @@ class StateRegister {
   void SetDeletedRound(Epoch round) { deleted_round_ = round; }
   Epoch GetDeletedRound() const { return std::max(deleted_round_, value().deleted_round()); }
 
+  // Lets the pool clock count from now if `state`, a stored revision, is new.
+  void UpdateAnchor(const pb::CollectorState& state);
+
   // Returns a lower bound on the pool clock.
   uint64_t GetClockMs() const { return GetClockMs(value()); }
 
@@ -48,7 +51,6 @@ class StateRegister {
     TimePoint time;
   };
 
-  void UpdateAnchor(const pb::CollectorState& state);
   uint64_t GetClockMs(const pb::CollectorState& state) const;
   void Observe(Revision<pb::CollectorState> revision, TimePoint request_time);
 

@@ -35,6 +35,7 @@ Task<Status> EpochTracker::Refresh(TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(
       Revision<pb::CollectorState> state,
       co_await ReadRegister<pb::CollectorState>(pool_, kCollectorStateKey, deadline));
+  polled_state_ = std::make_shared<pb::CollectorState>(state.value);
   erasure_request_number_ = GetActiveErasureRequest(state.value);
   erasure_view_epoch_ = GetErasureViewEpoch(state.value);
   finished_erasure_count_ = state.value.finished_erasure_count();

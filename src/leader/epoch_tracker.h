@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "attempt/pool_access.h"
 #include "data/damaged_blobs.h"
 #include "deed/options.h"
@@ -49,6 +51,9 @@ class EpochTracker {
   // Returns a bound on the time from an announcement until it is the settled epoch.
   Duration GetMaxDelay() const { return 2 * poll_interval_; }
 
+  // Null before the first refresh, and valid until the caller suspends.
+  const pb::CollectorState* polled_state() const { return polled_state_.get(); }
+
   // The list in `gc/state`, as of the latest refresh.
   DamagedBlobs& damaged_blobs() { return damaged_blobs_; }
 
@@ -61,6 +66,7 @@ class EpochTracker {
   uint64_t erasure_request_number_ = 0;
   Epoch erasure_view_epoch_ = 0;
   uint64_t finished_erasure_count_ = 0;
+  std::shared_ptr<const pb::CollectorState> polled_state_;
   Condition refreshed_;
   Epoch epoch_ = 0;
   Epoch previous_epoch_ = 0;

@@ -3,35 +3,58 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/erasure_state.h"
 #include "catalog/internal_parts.h"
 #include "catalog/view_parts.h"
-#include "gc/erasure_summary.h"
 #include "leader/shard_leader.h"
 
 namespace deed {
 namespace {
 
-// A cut may already have the head with `min_epoch`. The next cut reads one below the result.
-uint64_t GetEpochAfterNextCut(uint64_t min_epoch) { return min_epoch + 2; }
+bool HasOnlyLiveParts(const ShardLeader& shard) {
+  const PartTable& table = shard.state().part_table();
+  return !shard.is_partial() && !shard.HasTries() && !table.has_drops() && !HasRetainedParts(table);
+}
+
+// The parts of a split or a join keep their spans as they are, so their epochs are unknown.
+bool MovesParts(const Change& change) {
+  const auto is_move_intent = [](const PartPointer& part) {
+    pb::Intent intent;
+    if (part->name().starts_with(kIntentPrefix)) {
+      ParseControlPart(*part, intent);
+    }
+    return intent.has_map();
+  };
+  return change.header.is_move() ||
+         (change.header.is_relocation() && std::ranges::any_of(change.added, is_move_intent));
+}
+
+uint64_t GetAddedErasedEpoch(const ErasureState& state, const Change& change) {
+  uint64_t epoch = kUnboundedEpoch;
+  for (const PartPointer& part : change.added) {
+    if (!change.header.is_relocation() || part->name().starts_with(kStagedPrefix)) {
+      epoch = std::min(epoch, GetIncomingErasedEpoch(*part));
+    } else if (!IsControlName(part->name())) {
+      epoch = std::min(epoch, GetCurrentErasedEpoch(state, *part));
+    }
+  }
+  // A flush may have captured a part long before its record, and that part may be removed.
+  const pb::CatalogEdit& edit = change.header.catalog_edit();
+  for (int index = 0; edit.evicts_parts() && index < edit.added_runs_size(); ++index) {
+    epoch = std::min(epoch, GetObjectErasedEpoch(edit.added_runs(index).copies(0).object_id()));
+  }
+  return epoch;
+}
 
 }  // namespace
 
-bool HasOnlyLiveParts(const ShardLeader& shard) {
-  return !shard.is_partial() && shard.control().IsPlain() &&
-         !shard.state().part_table().has_drops() && !HasRetainedParts(shard.state().part_table());
-}
-
-bool HasOnlyNewObjects(const Change& change, size_t index) {
-  const SerializedPart& part = *change.added[index];
-  if (change.header.try_id() != 0 || change.header.is_move() || IsInternalName(part.name())) {
-    return part.GetSpans().empty();
+uint64_t GetErasedEpoch(const ShardLeader& shard) {
+  const NamespaceState& state = shard.state();
+  if (const std::optional<ErasureState>& erasure = state.part_table().erasure()) {
+    return erasure->erased_epoch;
   }
-  if (change.header.is_relocation()) {
-    // The spans that a repack does not move were in the shard already.
-    return index < change.removed.size() && change.removed[index]->name() == part.name();
-  }
-  return std::ranges::all_of(part.GetSpans(),
-                             [](const SpanFields& span) { return span.write_time_ms == 0; });
+  // The shard is new, or from before format version 4.
+  return state.last_index() == 0 && state.part_table().map().empty() ? kUnboundedEpoch : 0;
 }
 
 void ErasureProgress::Start(TimePoint now, Duration period) {
@@ -39,110 +62,88 @@ void ErasureProgress::Start(TimePoint now, Duration period) {
   rewrite_time_ = now + period;
 }
 
-void ErasureProgress::RecordEmptyLog(uint64_t request_number) {
-  initial_request_number_ = repacked_request_number_ = rewritten_request_number_ = request_number;
-}
-
-void ErasureProgress::RecordRepackPass(uint64_t request_number, uint64_t unerased_bytes) {
-  repacked_request_number_ = request_number;
-  unerased_bytes_ = unerased_bytes;
-}
-
-void ErasureProgress::RecordQueueProgress(const std::function<bool(const std::string&)>& is_queued,
-                                          uint64_t last_serial, uint64_t erased_serial) {
-  for (auto& [name, serial] : pending_shards_) {
-    if (!serial && is_queued(name)) {
-      serial = last_serial;
-    }
-  }
-  erased_serial_ = erased_serial;
-}
-
 void ErasureProgress::RecordAdoption(const ShardLeader& shard, uint64_t min_epoch) {
-  pending_shards_[shard.namespace_name()].reset();
-  if (!HasOnlyLiveParts(shard)) {
-    initial_request_number_ = repacked_request_number_ = rewritten_request_number_ = 0;
-    min_partial_report_epoch_ = GetEpochAfterNextCut(min_epoch);
+  const uint64_t epoch = GetErasedEpoch(shard);
+  CountTerm(epoch, min_epoch);
+  if (!HasOnlyLiveParts(shard)) {  // The next checkpoint will have removed manifests.
+    repacked_epoch_ = std::min(repacked_epoch_, epoch);
+    rewritten_epoch_ = std::min(rewritten_epoch_, epoch);
   }
 }
 
-void ErasureProgress::RecordChange(const Change& change, bool is_observed, uint64_t min_epoch) {
-  if (is_observed && !pending_shards_.contains(change.header.namespace_name())) {
+void ErasureProgress::PrepareChange(ShardLeader& shard, uint64_t min_epoch, RetentionClock& clock,
+                                    Change& change) {
+  if (change.header.has_erasure()) {  // The result of a scan.
+    UncountTerm(GetErasedEpoch(shard));
+    CountTerm(change.header.erasure().erased_epoch(), min_epoch);
     return;
   }
-  for (size_t index = 0; index < change.added.size(); ++index) {
-    if (!HasOnlyNewObjects(change, index)) {
-      min_partial_report_epoch_ = GetEpochAfterNextCut(min_epoch);
-      return;
-    }
+  const ErasureState previous = shard.state().part_table().erasure().value_or(ErasureState());
+  ErasureState state = previous;
+  if (GetErasedEpoch(shard) == kUnboundedEpoch) {
+    state = {min_epoch, min_epoch, shard.state().last_index(), clock.CreateTimestampMs()};
+  }
+  const uint64_t epoch = std::min(min_epoch, GetAddedErasedEpoch(state, change));
+  state.erased_epoch = std::min(state.erased_epoch, epoch);
+  std::optional<uint64_t>& verified_epoch = shard.verification_epoch();
+  if (MovesParts(change)) {
+    state = {};
+    verified_epoch.reset();
+  } else if (verified_epoch) {
+    verified_epoch = std::min(*verified_epoch, epoch);
+  }
+  // The collector finds the epochs of a sealed log's new terms in their first changes.
+  if (state != previous || shard.change_count() == 0) {
+    *change.header.mutable_erasure() = state.Encode();
+    UncountTerm(GetErasedEpoch(shard));
+    CountTerm(state.erased_epoch, min_epoch);
   }
 }
 
-bool ErasureProgress::AddPendingObject(std::string_view object_id, uint64_t serial,
-                                       uint64_t min_epoch) {
-  if (pending_objects_.size() >= kMaxPendingErasureCount) {
-    return false;
+void ErasureProgress::UncountTerm(uint64_t epoch) {
+  const auto entry = term_counts_.find(epoch);
+  DEED_CHECK(entry != term_counts_.end());
+  if (--entry->second == 0) {
+    term_counts_.erase(entry);
   }
-  pending_objects_[std::string(object_id)] = {serial, GetEpochAfterNextCut(min_epoch)};
-  return true;
 }
 
-void ErasureProgress::WithdrawReport(uint64_t min_epoch) {
-  repacked_request_number_ = 0;
-  min_report_epoch_ = GetEpochAfterNextCut(min_epoch);
+void ErasureProgress::CountTerm(uint64_t epoch, uint64_t min_epoch) {
+  ++term_counts_[epoch];
+  uint64_t& least = low_epochs_.try_emplace(min_epoch, epoch).first->second;
+  least = std::min(least, epoch);
 }
 
 void ErasureProgress::BeginCheckpoint(TimePoint now) {
   // Only a checkpoint that starts after a repack contains its records.
-  std::erase_if(pending_shards_, [this](const auto& entry) {
-    return entry.second && entry.second <= erased_serial_;
-  });
-  for (PendingObject& object : std::views::values(pending_objects_)) {
-    if (object.serial <= erased_serial_) {
-      object.serial.reset();
-    }
-  }
-  if (now >= rewrite_time_ || repacked_request_number_ > rewritten_request_number_) {
+  term_epoch_ = term_counts_.empty() ? kUnboundedEpoch : term_counts_.begin()->first;
+  if (now >= rewrite_time_ || repacked_epoch_ > rewritten_epoch_) {
     is_rewriting_ = true;
     rewrite_time_ = now + period_;
-    rewritten_request_number_ = std::max(rewritten_request_number_, repacked_request_number_);
+    rewritten_epoch_ = repacked_epoch_;
   }
 }
 
-pb::ErasureReport ErasureProgress::EndCheckpoint(const pb::Checkpoint& checkpoint,
+pb::ErasureReport ErasureProgress::EndCheckpoint(const pb::Checkpoint& /*checkpoint*/,
                                                  uint64_t min_epoch,
                                                  const std::set<TermKey>& unpruned_terms) {
   is_rewriting_ = false;
-  std::erase_if(pending_objects_, [min_epoch](const auto& entry) {
-    return !entry.second.serial && min_epoch >= entry.second.end_epoch;
-  });
+  // A cut may already have had the head with an entry's `min_epoch`. The next cut must see it.
+  std::erase_if(low_epochs_, [&](const auto& entry) { return entry.first + 2 <= min_epoch; });
+  uint64_t epoch = has_unerased_holds_ ? 0 : std::min(term_epoch_, rewritten_epoch_);
+  for (const uint64_t low_epoch : std::views::values(low_epochs_)) {
+    epoch = std::min(epoch, low_epoch);
+  }
+  std::erase_if(adoption_epochs_,
+                [&](const auto& entry) { return !unpruned_terms.contains(entry.first); });
+  for (const TermKey& term : unpruned_terms) {
+    epoch =
+        std::min(epoch, adoption_epochs_.try_emplace(term, checkpoint_min_epoch_).first->second);
+  }
+  checkpoint_min_epoch_ = min_epoch;
   pb::ErasureReport report;
   report.set_unerased_bytes(unerased_bytes_);
-  // A released term stays until its successor's head has named a checkpoint with its parts.
-  if (std::ranges::any_of(checkpoint.terms(), &pb::Checkpoint::TermState::is_released)) {
-    min_partial_report_epoch_ = GetEpochAfterNextCut(min_epoch);
-    return report;
-  }
-  const uint64_t number = std::min(repacked_request_number_, rewritten_request_number_);
-  const size_t pending_count =
-      pending_shards_.size() + unpruned_terms.size() + pending_objects_.size();
-  if (number == 0 || min_epoch < min_report_epoch_ || pending_count > kMaxPendingErasureCount) {
-    return report;
-  }
-  report.set_request_number(pending_count == 0 ? number : 0);
-  if (min_epoch < min_partial_report_epoch_) {
-    return report;
-  }
-  report.set_partial_request_number(number);
-  for (const std::string& name : std::views::keys(pending_shards_)) {
-    report.mutable_pending()->add_shards(HashPendingName(name));
-  }
-  for (const std::string& name : std::views::keys(unpruned_terms)) {
-    report.mutable_pending()->add_shards(HashPendingName(name));
-  }
-  for (const std::string& object_id : std::views::keys(pending_objects_)) {
-    report.mutable_pending()->add_objects(HashPendingName(object_id));
-  }
+  report.set_erased_epoch(epoch);
   return report;
 }
 

@@ -41,6 +41,7 @@ LogSession::LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionCl
       retention_(retention),
       catalog_reader_(catalog_reader),
       min_epoch_(min_epoch),
+      erasure_(min_epoch),
       writer_(pool, log, tuning.log),
       head_(pool, writer_, tuning.log, std::move(head),
             std::bind_front(&LogSession::HandleHeadRequest, this)),
@@ -65,6 +66,7 @@ void LogSession::Adopt(ShardReplica replica, uint64_t term) {
   adopted_terms_.push_back(shard);
   new_receipt_bytes_ += shard->state().receipts().unarchived_bytes();
   DEED_CHECK(shards_.emplace(shard->id(), shard).second);
+  erasure_.RecordAdoption(*shard, min_epoch_);
   shard->views().table().Load(shard->state().part_table(), now, pool_.clocks.GetMinTimeMs());
   StartMaintenance(*shard);
   if (shard->is_partial()) {
@@ -74,7 +76,6 @@ void LogSession::Adopt(ShardReplica replica, uint64_t term) {
 
 // For a shard that is adopted, and again once all its parts are loaded.
 void LogSession::StartMaintenance(const ShardLeader& shard) {
-  erasure_.RecordAdoption(shard, min_epoch_);
   if (shard.state().GetMinExpiryTimeMs() != UINT64_MAX) {
     expiring_shards_.insert(shard.id());
   }
@@ -139,16 +140,19 @@ void LogSession::AppendChange(Change& change, LogWriter::ChangeVisitor visit) {
     AddClockState(pool_, retention_, *shards_.at(ShardId(change.header.namespace_name())),
                   change.header);
   }
+  erasure_.PrepareChange(*shards_.at(ShardId(change.header.namespace_name())), min_epoch_,
+                         retention_, change);
   writer_.AppendChange(change, visit);
 }
 
 // Appends the view of a drop (S67), and the copies of the parts that views contain (S65).
 void LogSession::AppendRetention(const Change& change) {
-  const ShardLeader& shard = *shards_.at(ShardId(change.header.namespace_name()));
+  ShardLeader& shard = *shards_.at(ShardId(change.header.namespace_name()));
   const auto append = [&](std::vector<PartPointer> parts) {
     Change addition = shard.CreateChange();
     addition.header.set_is_relocation(true);
     addition.added = std::move(parts);
+    erasure_.PrepareChange(shard, min_epoch_, retention_, addition);
     writer_.AppendChange(addition, std::bind_front(&LogSession::ApplyChange, this));
   };
   if (change.undo != nullptr && retention_.GetUndoPeriod() > 0ms) {
@@ -267,7 +271,6 @@ void LogSession::ApplyChange(const Change& change, const pb::Slot& slot) {
   if (!shard.state().expiry_index().entries().empty() || change.header.has_catalog_edit()) {
     expiring_shards_.insert(shard.id());
   }
-  erasure_.RecordChange(change, /*is_observed=*/change_observer_ != nullptr, min_epoch_);
   if (change_observer_) {
     change_observer_(shard, change);
   }
@@ -420,6 +423,7 @@ const pb::Route* LogSession::FindSuccessor(const ShardId& id) const {
 }
 
 void LogSession::ForgetRelease(const ShardLeader& shard) {
+  erasure_.ForgetTerm(shard);
   forgotten_release_position_ = std::max(forgotten_release_position_, shard.appended_position());
   if (!HasReleased(shard.id(), shard.term() + 1)) {
     successors_.erase(shard.id());

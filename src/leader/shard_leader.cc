@@ -79,6 +79,7 @@ ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request,
     answer.part = FindReferencedPart(state(), resolve, blocks);
     answer.position = answer.part == nullptr ? answer.position : appended_position();
   }
+  answer.part = PrepareForCopy(state(), resolve, std::move(answer.part));
   answer.reply =
       answer.part != nullptr
           ? MakeReply(pb::Reply::OK)

@@ -114,6 +114,8 @@ class ShardLeader {
   }
 
   CatalogWork& catalog_work() { return catalog_work_; }
+  // Set while the shard is verified: the erased epoch that it can still reach (S123).
+  std::optional<uint64_t>& verification_epoch() { return verification_epoch_; }
   LoadMeter& load() { return load_; }
   ShardControl& control() { return control_; }
   const ShardControl& control() const { return control_; }
@@ -163,6 +165,7 @@ class ShardLeader {
   std::set<uint64_t> active_try_ids_;
   LoadMeter load_;
   CatalogWork catalog_work_;
+  std::optional<uint64_t> verification_epoch_;
   uint64_t snapshot_index_ = 0;
   UnprovenEdits unproven_edits_;
   std::weak_ptr<ChangeTap> tap_;

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "gc/collector_host.h"
+#include "leader/epoch_tracker.h"
 #include "placement/leader_directory.h"
 
 namespace deed {
@@ -13,15 +14,17 @@ class NodeCollectorHost final : public CollectorHost {
  public:
   NodeCollectorHost(const NodeIdentity& identity, const PlacementPolicy& placement,
                     PeerClient& peers, LeaderDirectory& directory, ConditionVerifier& conditions,
-                    WitnessQuery& witnesses)
+                    WitnessQuery& witnesses, const EpochTracker& epochs)
       : identity_(identity),
         placement_(placement),
         peers_(peers),
         directory_(directory),
         conditions_(conditions),
-        witnesses_(witnesses) {}
+        witnesses_(witnesses),
+        epochs_(epochs) {}
 
   bool IsDegraded() const override { return !placement_.degradation().empty(); }
+  const pb::CollectorState* GetPolledState() const override { return epochs_.polled_state(); }
   Task<bool> IsReachable(std::string peer_address) override;
   Task<Status> VerifyConditions(TimePoint deadline) override {
     return conditions_.VerifyConditions(deadline);
@@ -39,6 +42,7 @@ class NodeCollectorHost final : public CollectorHost {
   LeaderDirectory& directory_;
   ConditionVerifier& conditions_;
   WitnessQuery& witnesses_;
+  const EpochTracker& epochs_;
 };
 
 }  // namespace deed

@@ -34,7 +34,7 @@ std::optional<UnloadedEntry> CreateUnloadedEntry(const ShardId& shard, uint64_t 
                                                  const NamespaceState& state,
                                                  uint64_t receipt_retention_ms, uint64_t now_ms) {
   const std::optional<uint64_t> newest_ms = state.receipts().FindNewestTimeMs();
-  if (!newest_ms && state.parts().empty()) {
+  if (!newest_ms && state.parts().empty() && state.part_table().runs().empty()) {
     return std::nullopt;
   }
   UnloadedEntry entry;

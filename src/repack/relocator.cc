@@ -1,9 +1,11 @@
 #include "repack/relocator.h"
 
-#include <absl/container/flat_hash_set.h>
-
+#include <algorithm>
+#include <deque>
 #include <memory>
 #include <utility>
+
+#include "attempt/store_controller.h"
 
 namespace deed {
 namespace {
@@ -11,22 +13,64 @@ namespace {
 constexpr Duration kRelocationStepTimeout = 30s;
 // A rename or a clone between two records leaves a part for the next pass over the references.
 constexpr int kMaxRelocationPassCount = 4;
+// While the link has spare bandwidth, this many records overlap. Their distance spreads them over
+// the segments, so that none becomes slow for the commits in it.
+constexpr size_t kMaxUnprovenRecordCount = 32;
+constexpr Duration kRelocationInterval = 2ms;
 
 }  // namespace
 
 Task<Status> Relocator::MoveObjects(const UsageMap& usages, ReferenceFinder find_references) {
+  if (const pb::CollectorState* state = epochs_.polled_state();
+      state != nullptr && !PermitsRepacking(*state)) {
+    co_return MakeError(StatusCode::kUnavailable, "the collector is paused or stopped");
+  }
   DEED_CO_ASSIGN_OR_RETURN(const CopiedSpans copied,
                            co_await copier_.CopySpans(usages, kRelocationStepTimeout));
   runtime_.Count<"repack.objects">(usages.size());
   // The references are found after the copy, so they include renames and clones made during it.
   for (int pass = 0; pass < kMaxRelocationPassCount && !copied.moves.empty(); ++pass) {
-    const std::vector<PartReference> references = find_references();
-    for (std::span<const PartReference> remaining = references; !remaining.empty();) {
+    std::vector<PartReference> references = find_references();
+    const auto get_key = [](const PartReference& reference) {
+      return std::pair(std::string_view(reference.namespace_name), reference.part->name());
+    };
+    std::ranges::sort(references, {}, get_key);
+    references.erase(std::ranges::unique(references, {}, get_key).begin(), references.end());
+    DEED_CO_RETURN_IF_ERROR(co_await RelocateParts(references, copied));
+  }
+  co_return Status();
+}
+
+Task<Status> Relocator::RelocateParts(std::span<const PartReference> references,
+                                      const CopiedSpans& copied) {
+  std::deque<uint64_t> positions;
+  while (!references.empty()) {
+    Record record;
+    for (BlockSet blocks(&reader_.cache());;) {
       DEED_CO_RETURN_IF_ERROR(co_await PrepareAppend(copied));
-      if (const std::optional<uint64_t> position = AppendRelocation(remaining, copied.moves)) {
-        DEED_CO_RETURN_IF_ERROR(
-            co_await session_.writer().WaitUntilEffective(*position, GetDeadline()));
+      std::span<const PartReference> remaining = references;
+      record = PlanRelocation(remaining, copied.moves, blocks);
+      if (blocks.is_complete()) {
+        references = remaining;
+        break;
       }
+      const Status status = co_await reader_.ReadMissingBlocks(blocks, GetDeadline());
+      DEED_CO_RETURN_IF_ERROR(status.code() == StatusCode::kMissingObject ? Status() : status);
+    }
+    for (const Change& change : record.changes) {
+      runtime_.Count<"repack.relocated_parts">(change.added.size());
+    }
+    if (!record.changes.empty()) {
+      positions.push_back(session_.Append(std::move(record)));
+    }
+    const bool overlaps =
+        !references.empty() && pool_.controller->GetLinkState() == LinkState::kSpare;
+    for (; positions.size() >= (overlaps ? kMaxUnprovenRecordCount : 1); positions.pop_front()) {
+      DEED_CO_RETURN_IF_ERROR(
+          co_await session_.writer().WaitUntilEffective(positions.front(), GetDeadline()));
+    }
+    if (overlaps) {
+      co_await Sleep(runtime_, kRelocationInterval);
     }
   }
   co_return Status();
@@ -52,21 +96,24 @@ Task<Status> Relocator::PrepareAppend(const CopiedSpans& copied) {
   co_return MakeError(StatusCode::kUnavailable, "log {} has ended", session_.log().ToString());
 }
 
-// Appends one record for a prefix of `references`, and removes that prefix. Returns the record's
-// position, or nullopt if none of these parts moves.
-std::optional<uint64_t> Relocator::AppendRelocation(std::span<const PartReference>& references,
-                                                    const MoveMap& moves) {
+// Returns one record for a prefix of `references`, and removes that prefix.
+Record Relocator::PlanRelocation(std::span<const PartReference>& references, const MoveMap& moves,
+                                 BlockSet& blocks) {
   Record record;
-  absl::flat_hash_set<const SerializedPart*> visited_parts;
   size_t manifest_bytes = 0;
   for (; !references.empty() && manifest_bytes < tuning_.record_manifest_bytes;
        references = references.subspan(1)) {
     const std::string& namespace_name = references.front().namespace_name;
-    const PartPointer& part = references.front().part;
+    manifest_bytes += references.front().part->GetFields().content.files.size();
     const ShardLeaderPointer shard = session_.Find(ShardId(namespace_name));
-    // S23: the part is still the one whose locations are replaced.
-    if (shard == nullptr || shard->state().part_table().FindResident(part->name()) != part ||
-        !visited_parts.insert(part.get()).second) {
+    // S115: a split or a join has read the runs, and passes them on as they are.
+    if (shard == nullptr ||
+        (!shard->state().part_table().runs().empty() && shard->control().IsResharding())) {
+      continue;
+    }
+    // S23: the record replaces the locations that the name has now.
+    const PartPointer part = shard->state().FindPart(references.front().part->name(), blocks);
+    if (part == nullptr) {
       continue;
     }
     pb::Part added = part->Decode();
@@ -79,16 +126,11 @@ std::optional<uint64_t> Relocator::AppendRelocation(std::span<const PartReferenc
       change.set_time_ms(session_.retention().CreateTimestampMs());
       change.set_is_relocation(true);
     }
-    manifest_bytes += content->files().size();
     *added.mutable_content() = *std::move(content);
     record.changes.back().removed.push_back(part);
     record.changes.back().added.push_back(SerializePart(added));
-    runtime_.Count<"repack.relocated_parts">();
   }
-  if (record.changes.empty()) {
-    return std::nullopt;
-  }
-  return session_.Append(std::move(record));
+  return record;
 }
 
 }  // namespace deed

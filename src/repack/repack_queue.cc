@@ -3,24 +3,13 @@
 #include <algorithm>
 #include <chrono>
 
-#include "format/zonal_keys.h"
-#include "gc/erasure_summary.h"
-#include "runtime/combinators.h"
-
 namespace deed {
 namespace {
 
 // The longest interval between two reviews, as a multiple of the settle delay.
 constexpr int kMaxBackoffFactor = 64;
-// Commits run between steps.
-constexpr size_t kEntriesPerStep = 1000;
 // The delay after a failed erasure doubles this many times.
 constexpr uint8_t kMaxErasureBackoffExponent = 10;
-
-bool IsZonalSegment(std::string_view encoded_id) {
-  const std::optional<ObjectId> id = ObjectId::Decode(encoded_id);
-  return id && id->kind() == ObjectId::Kind::kSegment && GetZonalSetNumber(id->GetLog()) != 0;
-}
 
 }  // namespace
 
@@ -32,7 +21,7 @@ RepackQueue::RepackQueue(Runtime& runtime, const WallClocks& clocks, Duration se
       erasure_period_(erasure_period),
       tuning_(tuning) {}
 
-bool RepackQueue::MarkChanged(const SpanChange& change, bool follows_request) {
+void RepackQueue::MarkChanged(const SpanChange& change) {
   const std::string object_id(change.span.object_id);
   const auto [position, is_new] = entries_.try_emplace(object_id);
   Entry& entry = position->second;
@@ -42,19 +31,11 @@ bool RepackQueue::MarkChanged(const SpanChange& change, bool follows_request) {
   entry.has_all_spans = is_new
                             ? change.cause == SpanChange::Cause::kPayload
                             : entry.has_all_spans && change.cause != SpanChange::Cause::kAdoption;
-  // Repeated copies may keep a requested object in use. As a new import, it delays no earlier
-  // serial.
-  const bool is_imported_again =
-      change.is_copy && entry.serial != 0 && change.span.write_time_ms < request_time_ms_;
-  if (is_imported_again) {
-    requested_serials_.erase(std::exchange(entry.serial, 0));
-  }
-  ScheduleErasure(object_id, entry, change, (is_new && !follows_request) || is_imported_again);
+  ScheduleErasure(object_id, entry, change.span.write_time_ms);
   entry.change_time = runtime_.GetTime();
   RemoveCandidate(object_id, entry);
   // TakeDueReviews postpones an earlier review, which keeps that work off the commit path.
   SetReviewTime(object_id, entry, std::min(entry.review_time, entry.change_time + settle_delay_));
-  return (is_new || is_imported_again) && entry.serial != 0;
 }
 
 bool RepackQueue::HasDueReviews(TimePoint due_time) const {
@@ -78,10 +59,11 @@ std::vector<std::string> RepackQueue::TakeDueReviews(TimePoint due_time, size_t 
 
 void RepackQueue::RecordReview(const std::string& object_id, TimePoint start_time,
                                const ObjectReview& review) {
-  Entry& entry = entries_.at(object_id);
-  if (entry.change_time >= start_time) {
+  const auto position = entries_.find(object_id);
+  if (position == entries_.end() || position->second.change_time >= start_time) {
     return;
   }
+  Entry& entry = position->second;
   RemoveCandidate(object_id, entry);
   RecordErasureReview(object_id, entry, review);
   used_bytes_ += review.used_bytes - std::exchange(entry.used_bytes, review.used_bytes);
@@ -152,49 +134,10 @@ std::vector<std::string> RepackQueue::TakeDueErasures(TimePoint due_time, size_t
   return object_ids;
 }
 
-Task<> RepackQueue::SetErasureRequested(std::optional<uint64_t> time_ms) {
-  // Write times are from other nodes, whose corrected clocks may be ahead.
-  request_time_ms_ = time_ms.transform([](uint64_t ms) { return ms + WallClocks::kMaxLagMs; });
-  if (!time_ms) {
-    co_return;
-  }
-  co_await VisitEntries([this](const std::string& object_id, Entry& entry) {
-    if (entry.erasure_time != kNoDeadline) {
-      RequestErasure(object_id, entry);
-    }
-  });
-}
-
-Task<std::vector<std::string>> RepackQueue::FindFullObjects(std::set<uint32_t> hashes) {
-  std::vector<std::string> object_ids;
-  uint64_t used_bytes = 0;
-  co_await VisitEntries([&](const std::string& object_id, const Entry& entry) {
-    if (entry.serial == 0 && used_bytes < tuning_.batch_bytes &&
-        hashes.contains(HashPendingName(object_id))) {
-      object_ids.push_back(object_id);
-      used_bytes += entry.used_bytes;
-    }
-  });
-  co_return object_ids;
-}
-
-Task<> RepackQueue::VisitEntries(std::function<void(const std::string&, Entry&)> visit) {
-  size_t count = 0;
-  for (auto position = entries_.begin(); position != entries_.end(); ++position) {
-    visit(position->first, position->second);
-    if (++count % kEntriesPerStep == 0) {
-      const std::string object_id = position->first;
-      co_await Sleep(runtime_, Duration::zero());
-      position = entries_.find(object_id);  // Commits add entries meanwhile, and remove none.
-    }
-  }
-}
-
 // Removed bytes are no older than their object, so its write time bounds their age, also across
 // leaders and restarts. The time only moves earlier, so no write time in the future postpones it.
 void RepackQueue::ScheduleErasure(const std::string& object_id, Entry& entry,
-                                  const SpanChange& change, bool may_be_imported) {
-  const uint64_t write_time_ms = change.span.write_time_ms;
+                                  uint64_t write_time_ms) {
   const uint64_t now_ms = clocks_.GetCorrectedTimeMs();
   const Duration period = IsZonalSegment(object_id)
                               ? std::min(erasure_period_, tuning_.zonal_residence)
@@ -205,20 +148,6 @@ void RepackQueue::ScheduleErasure(const std::string& object_id, Entry& entry,
   if (time + tuning_.min_delay < entry.erasure_time) {
     SetErasureTime(object_id, entry, time);
   }
-  if (request_time_ms_ &&
-      (change.cause == SpanChange::Cause::kAdoption || change.cause == SpanChange::Cause::kPurge ||
-       (may_be_imported && write_time_ms < *request_time_ms_))) {
-    RequestErasure(object_id, entry);
-  }
-}
-
-void RepackQueue::RequestErasure(const std::string& object_id, Entry& entry) {
-  if (entry.serial == 0) {
-    entry.serial = ++last_serial_;
-    requested_serials_.insert(entry.serial);
-  }
-  entry.erasure_try_count = 0;
-  SetErasureTime(object_id, entry, std::min(entry.erasure_time, runtime_.GetTime()));
 }
 
 void RepackQueue::SetErasureTime(const std::string& object_id, Entry& entry, TimePoint time) {
@@ -239,7 +168,6 @@ void RepackQueue::RecordErasureReview(const std::string& object_id, Entry& entry
   if (review.is_full) {
     SetErasureTime(object_id, entry, kNoDeadline);
     entry.erasure_try_count = 0;
-    requested_serials_.erase(std::exchange(entry.serial, 0));
   }
 }
 

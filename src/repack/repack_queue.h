@@ -4,10 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
-#include <functional>
 #include <limits>
-#include <optional>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -16,7 +13,6 @@
 #include "repack/location_table.h"
 #include "repack/repack_tuning.h"
 #include "runtime/runtime.h"
-#include "runtime/task.h"
 
 namespace deed {
 
@@ -42,9 +38,7 @@ class RepackQueue {
   RepackQueue(Runtime& runtime, const WallClocks& clocks, Duration settle_delay,
               Duration erasure_period, const RepackTuning& tuning);
 
-  // Returns true if the change adds an object that predates the active erasure request. With
-  // `follows_request`, the object does not, whatever its write time is.
-  bool MarkChanged(const SpanChange& change, bool follows_request = false);
+  void MarkChanged(const SpanChange& change);
 
   // Both Take methods schedule another review of the objects that they return, with exponential
   // backoff, so a caller that fails need not report it.
@@ -64,20 +58,6 @@ class RepackQueue {
   bool HasDueErasures(TimePoint due_time) const;
   std::vector<std::string> TakeDueErasures(TimePoint due_time, size_t max_count);
 
-  // Starts or ends a request. It makes the erasure of all current objects due, and of those that
-  // arrive from other leaders until it ends. `time_ms` is the corrected time (S83), or unset.
-  Task<> SetErasureRequested(std::optional<uint64_t> time_ms);
-
-  // Returns at most a batch of the full objects whose HashPendingName is in `hashes`.
-  Task<std::vector<std::string>> FindFullObjects(std::set<uint32_t> hashes);
-
-  // Each object that a request makes due gets the next serial.
-  uint64_t last_serial() const { return last_serial_; }
-  // Returns the serial up to which a review has found each of them unused or full.
-  uint64_t GetErasedSerial() const {
-    return requested_serials_.empty() ? last_serial_ : *requested_serials_.begin() - 1;
-  }
-
   // Returns this leader's share of the garbage of all reviewed objects.
   uint64_t unerased_bytes() const { return unerased_bytes_; }
 
@@ -95,13 +75,9 @@ class RepackQueue {
     uint64_t end_offset = 0;
     bool has_all_spans = false;
     uint8_t erasure_try_count = 0;
-    uint64_t serial = 0;  // 0 unless a request awaits its erasure.
   };
 
-  Task<> VisitEntries(std::function<void(const std::string&, Entry&)> visit);
-  void ScheduleErasure(const std::string& object_id, Entry& entry, const SpanChange& change,
-                       bool may_be_imported);
-  void RequestErasure(const std::string& object_id, Entry& entry);
+  void ScheduleErasure(const std::string& object_id, Entry& entry, uint64_t write_time_ms);
   void SetErasureTime(const std::string& object_id, Entry& entry, TimePoint time);
   void RecordErasureReview(const std::string& object_id, Entry& entry, const ObjectReview& review);
 
@@ -119,9 +95,6 @@ class RepackQueue {
   absl::btree_set<std::pair<TimePoint, std::string>> reviews_;
   absl::btree_set<std::pair<double, std::string>> candidates_;  // By GetBenefit.
   absl::btree_set<std::pair<TimePoint, std::string>> erasures_;
-  std::optional<uint64_t> request_time_ms_;  // No write from before the request has a later time.
-  absl::btree_set<uint64_t> requested_serials_;
-  uint64_t last_serial_ = 0;
   // Sums over `entries_`.
   uint64_t unerased_bytes_ = 0;
   uint64_t used_bytes_ = 0;

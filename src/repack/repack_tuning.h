@@ -29,6 +29,11 @@ struct RepackTuning {
   uint64_t batch_bytes = uint64_t{16} << 20;
   // A relocation shares its segment with commits, so it stays small.
   size_t record_manifest_bytes = size_t{64} << 10;
+  // The manifests that are indexed by their objects. At 700 parts/s, those that survive their first
+  // merge fill this in about 15 minutes, which covers the repack of their segments.
+  size_t tracked_manifest_bytes = size_t{64} << 20;
+  // A scan keeps this many used ranges of packs in memory, at up to 150 bytes each.
+  size_t max_scanned_range_count = size_t{1} << 19;
 };
 
 }  // namespace deed

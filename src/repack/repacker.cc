@@ -5,11 +5,13 @@
 #include <span>
 #include <utility>
 
+#include "gc/erasure_summary.h"
 #include "gc/index_lookup.h"
 #include "gc/index_root.h"
 #include "repack/location_table.h"
 #include "repack/relocator.h"
 #include "repack/repack_queue.h"
+#include "repack/shard_eraser.h"
 #include "runtime/combinators.h"
 #include "store/counting_store.h"
 
@@ -20,6 +22,7 @@ namespace {
 constexpr size_t kMaxReviewCount = 1024;
 constexpr size_t kMaxMeasuredCount = 16;
 constexpr size_t kMaxRepackCount = 256;
+constexpr size_t kMaxRunningScanCount = 4;
 constexpr size_t kIndexCacheBytes = size_t{16} << 20;
 constexpr Duration kStepTimeout = 30s;
 
@@ -29,34 +32,28 @@ constexpr Duration kMaxHealthyStall = 500ms;
 // The collector intervals until the index includes a change.
 constexpr int kIndexDelayIntervals = 2;
 
-// Without deletions, a repack only adds bytes.
-bool PermitsRepacking(const pb::CollectorState& state) {
-  return !state.is_paused() && state.stop_reason().empty();
-}
-
 // The repacker of one log.
 class LogRepacker {
  public:
   LogRepacker(PoolAccess& pool, const RepackTuning& tuning, const CollectorOptions& options,
-              LogSession& session, EpochTracker& epochs, HoldTable& holds,
-              ReferenceSource& references)
+              OwnLog& own_log, EpochTracker& epochs, HoldTable& holds, ReferenceSource& references)
       : tuning_(tuning),
         runtime_(pool.runtime),
-        session_(session),
+        session_(*own_log.GetSession()),
         epochs_(epochs),
         holds_(holds),
         interval_(options.interval),
+        erasure_period_(options.erasure_period),
         settle_delay_(std::max(tuning_.min_delay, kIndexDelayIntervals * interval_)),
         store_(runtime_, pool.store),
         pool_(pool.CreateBackgroundAccess(store_)),
         queue_(runtime_, pool.clocks, settle_delay_, options.erasure_period, tuning_),
-        table_(runtime_, session, std::bind_front(&LogRepacker::RecordChange, this)),
+        table_(runtime_, session_, own_log.catalog_reader(), tuning.tracked_manifest_bytes,
+               std::bind_front(&RepackQueue::MarkChanged, &queue_)),
         index_cache_(pool_, kIndexCacheBytes),
-        relocator_(pool_, tuning, session, epochs, holds, references) {
+        relocator_(pool_, tuning, session_, own_log.catalog_reader(), epochs, holds, references),
+        isolator_(pool_, tuning, own_log, epochs, holds, references) {
     session_.erasure().Start(runtime_.GetTime(), options.erasure_period);
-    if (session_.shards().empty() && session_.writer().GetAppendedPosition() == 0) {
-      session_.erasure().RecordEmptyLog(epochs_.erasure_request_number());
-    }
   }
 
   Task<> Run() {
@@ -66,67 +63,111 @@ class LogRepacker {
           request_number_ == 0 ? settle_delay_ : std::min(settle_delay_, kRequestPassInterval);
       co_await epochs_.WaitForErasureRequest(request_number_,
                                              runtime_.GetTime() + runtime_.AddJitter(delay));
-      if (request_number_ != epochs_.erasure_request_number()) {
-        request_number_ = epochs_.erasure_request_number();
-        co_await queue_.SetErasureRequested(
-            request_number_ == 0 ? std::nullopt
-                                 : std::optional(session_.retention().CreateTimestampMs()));
-        required_serial_ = queue_.last_serial();
-      }
+      request_number_ = epochs_.erasure_request_number();
+      // Whatever precedes the erasure has a lower epoch (S81).
+      session_.erasure().set_has_unerased_holds(
+          request_number_ != 0 && !holds_.IsErased(request_number_, epochs_.erasure_view_epoch()));
       co_await table_.SynchronizeNamespaces();
+      if (request_number_ != 0 && !(co_await ExecuteRequest()).ok()) {
+        runtime_.Count<"repack.failed_passes">();
+      }
       if (!(co_await RunPass()).ok()) {
         runtime_.Count<"repack.failed_passes">();
       }
-      session_.erasure().RecordQueueProgress(std::bind_front(&LogRepacker::IsShardQueued, this),
-                                             queue_.last_serial(), queue_.GetErasedSerial());
-      session_.erasure().RecordRepackPass(IsRequestExecuted() ? request_number_ : 0,
-                                          queue_.unerased_bytes());
+      session_.erasure().set_unerased_bytes(queue_.unerased_bytes());
+    }
+  }
+
+  // Handles the runs, and the parts that the table does not track. A scan may take minutes.
+  Task<> RunScans() {
+    while (true) {
+      co_await Sleep(runtime_, settle_delay_);
+      std::vector<ShardLeaderPointer> shards;
+      std::ranges::copy_if(
+          std::views::values(session_.shards()), std::back_inserter(shards),
+          [this](const auto& shard) { return IsErasureDue(*shard) || IsRepackDue(*shard); });
+      std::optional<CommittedIndex> index;
+      if (!shards.empty() && (co_await RefreshIndex(index)).ok() &&
+          PermitsRepacking(index->state)) {
+        std::ignore =
+            co_await RunInParallel(runtime_, shards.size(), kMaxRunningScanCount,
+                                   [&](size_t position) { return ScanShard(shards[position]); });
+      }
     }
   }
 
  private:
-  bool IsShardQueued(const std::string& name) const {
-    const auto shard = session_.shards().find(ShardId(name));
-    return shard == session_.shards().end() || table_.Contains(*shard->second);
-  }
-
-  // Ignores the objects of pending shards, and pending objects.
-  bool IsRequestExecuted() const {
-    // Whatever precedes the erasure has a lower epoch (S81). A request of 0.3.0 states none.
-    const Epoch epoch = std::min(epochs_.erasure_view_epoch(), session_.min_epoch());
-    return request_number_ != 0 && table_.IsSynchronized(request_number_) &&
-           queue_.GetErasedSerial() >= required_serial_ && !HasIntentBelow(epoch) &&
-           holds_.IsErased(request_number_, epoch);
-  }
-
-  // S42: readers may have seen the removals of an intent that the shard has not applied yet.
-  bool HasIntentBelow(Epoch epoch) const {
-    const auto is_earlier = [epoch](const LockTable::Lock& lock) {
-      return lock.state == LockTable::State::kPrepared && lock.intent.epoch() < epoch;
-    };
-    return std::ranges::any_of(
-        std::views::values(session_.shards()), [&](const ShardLeaderPointer& shard) {
-          return std::ranges::any_of(std::views::values(shard->control().locks().locks()),
-                                     is_earlier);
-        });
-  }
-
-  void RecordChange(const SpanChange& change) {
-    ErasureProgress& progress = session_.erasure();
-    const bool is_added = queue_.MarkChanged(
-        change, change.is_new_object && progress.FollowsRequest(request_number_));
-    if (is_added && change.cause == SpanChange::Cause::kRecord) {
-      if (!change.is_new_object &&
-          progress.AddPendingObject(change.span.object_id, queue_.last_serial(),
-                                    session_.min_epoch())) {
-        return;
-      }
-      progress.WithdrawReport(session_.min_epoch());
+  Task<Status> ScanShard(ShardLeaderPointer shard) {
+    LocationTable::UntrackedParts* untracked = table_.FindUntrackedParts(*shard);
+    if (untracked == nullptr || !IsHealthy() || !shard->views().IsErased(request_number_)) {
+      co_return Status();
     }
-    if (change.cause == SpanChange::Cause::kPurge ||
-        (is_added && change.cause != SpanChange::Cause::kAdoption)) {
-      required_serial_ = queue_.last_serial();
+    const LocationTable::UntrackedParts previous =
+        std::exchange(*untracked, {untracked->may_exist});
+    const Status status = co_await (
+        IsErasureDue(*shard)
+            ? eraser_.EraseForPeriod(shard, previous.may_exist)
+            : isolator_.MoveParts(std::vector(1, shard),
+                                  {1 / (1 + tuning_.max_garbage_fraction), session_.min_epoch()}));
+    untracked = table_.FindUntrackedParts(*shard);
+    if (!status.ok() && untracked != nullptr) {
+      runtime_.Count<"repack.failed_passes">();
+      untracked->first_zonal_time =
+          std::min(untracked->first_zonal_time, previous.first_zonal_time);
     }
+    co_return Status();
+  }
+
+  // A time in the future postpones nothing.
+  bool IsErasureDue(const ShardLeader& shard) {
+    const PartTable& parts = shard.state().part_table();
+    const LocationTable::UntrackedParts* untracked = table_.FindUntrackedParts(shard);
+    const std::chrono::milliseconds age(static_cast<int64_t>(
+        pool_.clocks.GetCorrectedTimeMs() - parts.erasure().value_or(ErasureState()).scan_time_ms));
+    return untracked != nullptr && (untracked->may_exist || !parts.runs().empty()) &&
+           GetErasedEpoch(shard) != kUnboundedEpoch && std::chrono::abs(age) >= erasure_period_;
+  }
+
+  // A scan reads all runs, so it must free more than their size.
+  bool IsRepackDue(const ShardLeader& shard) {
+    const LocationTable::UntrackedParts* untracked = table_.FindUntrackedParts(shard);
+    if (untracked == nullptr || !untracked->may_exist) {
+      return false;
+    }
+    const PartTable& parts = shard.state().part_table();
+    const auto tolerated_bytes = static_cast<uint64_t>(
+        tuning_.max_garbage_fraction * static_cast<double>(parts.GetUsage().content_bytes));
+    return untracked->first_zonal_time <= runtime_.GetTime() - tuning_.zonal_residence ||
+           (tuning_.saves_space &&
+            untracked->garbage_bytes > std::max(tolerated_bytes, GetRunBytes(parts)));
+  }
+
+  Task<Status> ExecuteRequest() {
+    std::optional<CommittedIndex> index;
+    const Epoch epoch = GetErasureRequestEpoch(request_number_);
+    const std::vector<ShardLeaderPointer> shards = eraser_.SelectDueShards(request_number_);
+    // S68: a copy of a retained part would stay in a pack that the request does not cover.
+    if (!shards.empty() && table_.AreRetainedPartsErased(request_number_)) {
+      // The table knows all users of these objects, so their copies stay shared.
+      std::vector<std::string> object_ids = co_await table_.ListObjects(shards);
+      std::erase_if(object_ids, [&](const auto& id) { return GetObjectErasedEpoch(id) >= epoch; });
+      std::span<const std::string> rest = object_ids;
+      do {
+        DEED_CO_RETURN_IF_ERROR(co_await RefreshIndex(index));
+        if (!IsHealthy() || !PermitsRepacking(index->state)) {
+          co_return Status();
+        }
+        const auto ids = rest.first(std::min(rest.size(), kMaxRepackCount));
+        rest = rest.subspan(ids.size());
+        DEED_CO_RETURN_IF_ERROR(co_await EraseObjects({ids.begin(), ids.end()}));
+      } while (!rest.empty());
+      DEED_CO_RETURN_IF_ERROR(co_await eraser_.VerifyDueShards(request_number_));
+    }
+    if (eraser_.IsRequestExecuted(request_number_) &&
+        holds_.IsErased(request_number_, epochs_.erasure_view_epoch())) {
+      session_.erasure().RecordRepack(epoch);
+    }
+    co_return Status();
   }
 
   Task<Status> RunPass() {
@@ -146,37 +187,20 @@ class LogRepacker {
         break;
       }
       if (queue_.HasDueErasures(start_time)) {
-        DEED_CO_RETURN_IF_ERROR(co_await EraseObjects(start_time));
+        DEED_CO_RETURN_IF_ERROR(
+            co_await EraseObjects(queue_.TakeDueErasures(start_time, kMaxRepackCount)));
       } else {
         DEED_CO_RETURN_IF_ERROR(co_await RepackObjects(queue_.TakeCandidates(kMaxRepackCount)));
       }
     }
-    co_return co_await RepackUnconfirmedObjects(index);
-  }
-
-  // Each rename or clone out of a full object makes it pending in another log again, because that
-  // log sees only its write time. A copy has a time after the request.
-  Task<Status> RepackUnconfirmedObjects(std::optional<CommittedIndex>& index) {
-    if (request_number_ == 0 || session_.shards().empty() || !IsHealthy() ||
-        std::exchange(checked_epoch_, epochs_.epoch()) == epochs_.epoch()) {
-      co_return Status();
-    }
-    DEED_CO_RETURN_IF_ERROR(co_await RefreshIndex(index));
-    const auto& hashes = index->root->erasure().unconfirmed().objects();
-    if (hashes.empty() || !PermitsRepacking(index->state) ||
-        !table_.AreRetainedPartsErased(request_number_)) {
-      co_return Status();
-    }
-    co_return co_await RepackObjects(
-        co_await queue_.FindFullObjects({hashes.begin(), hashes.end()}));
+    co_return Status();
   }
 
   // S35. The index cannot show which bytes other leaders use, so each leader leaves every object
   // that its own parts do not fill.
-  Task<Status> EraseObjects(TimePoint due_time) {
+  Task<Status> EraseObjects(std::vector<std::string> object_ids) {
     const TimePoint start_time = runtime_.GetTime();
-    const UsageMap usages = co_await MeasureObjects(
-        queue_.TakeDueErasures(due_time, kMaxRepackCount), /*keeps_spans=*/false);
+    const UsageMap usages = co_await MeasureObjects(std::move(object_ids), /*keeps_spans=*/false);
     // A requested erasure includes segments that are still being written.
     LogWriter& writer = session_.writer();
     DEED_CO_RETURN_IF_ERROR(
@@ -308,6 +332,7 @@ class LogRepacker {
   EpochTracker& epochs_;
   const HoldTable& holds_;
   const Duration interval_;  // Of the collector.
+  const Duration erasure_period_;
   const Duration settle_delay_;
   CountingStore<"repack.store_requests"> store_;
   PoolAccess pool_;
@@ -315,10 +340,10 @@ class LogRepacker {
   LocationTable table_;
   RunCache index_cache_;
   TimePoint index_read_time_;
-  uint64_t request_number_ = 0;   // Of the erasure request that `queue_` executes.
-  uint64_t required_serial_ = 0;  // Even a partial report awaits the objects up to this one.
-  Epoch checked_epoch_ = 0;       // Of the latest search for unconfirmed objects.
+  uint64_t request_number_ = 0;  // Of the active erasure request.
   Relocator relocator_;
+  ShardIsolator isolator_;
+  ShardEraser eraser_{runtime_, session_, isolator_};
 };
 
 }  // namespace
@@ -328,9 +353,10 @@ Task<> RunRepacker(PoolAccess& pool, RepackTuning tuning, CollectorOptions optio
   while (true) {
     co_await own_log.WaitUntilOpen();
     const SessionPointer session = own_log.GetSession();
-    LogRepacker repacker(pool, tuning, options, *session, epochs, holds, references);
+    LogRepacker repacker(pool, tuning, options, own_log, epochs, holds, references);
     TaskScope scope(pool.runtime);
     scope.Spawn(repacker.Run());
+    scope.Spawn(repacker.RunScans());
     co_await session->writer().WaitUntilEnded();
   }
 }

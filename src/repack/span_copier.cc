@@ -13,7 +13,7 @@
 namespace deed {
 namespace {
 
-constexpr size_t kConcurrentObjectCount = 8;
+constexpr size_t kConcurrentObjectCount = 32;
 // Other leaders cannot find a blob that stays unreferenced for two rounds (S17), and would store it
 // again.
 constexpr size_t kConcurrentWriteCount = 128;

@@ -6,6 +6,7 @@
 
 #include "attempt/reader.h"
 #include "catalog/snapshot_encoder.h"
+#include "catalog/view_parts.h"
 #include "format/compression.h"
 #include "format/keys.h"
 #include "runtime/offload.h"
@@ -47,6 +48,11 @@ Task<Result<ShardReplica>> DecodeMarker(Runtime& runtime, ShardId shard, pb::Bin
       if (const Status status = ApplyFrame(frame, replica); !status.ok()) {
         return AddContext(status, GetBindingMarkerKey(shard.namespace_name()));
       }
+    }
+    if (!HasRetainedParts(replica.state().part_table())) {  // S36: its parts fill their objects.
+      DecodedPiece piece;
+      piece.other_fields.mutable_erasure()->set_erased_epoch(kUnboundedEpoch);
+      DEED_RETURN_IF_ERROR(replica.ApplyPiece(std::move(piece)));
     }
     replica.PassCheckpoint(0, /*is_released=*/true);
     return replica;

@@ -139,12 +139,19 @@ Task<Result<NamespaceReader::AllParts>> NamespaceReader::ReadAllParts(std::strin
     co_return AllParts{.needs_lock = true};
   }
   const bool is_written = state.last_index() > 0;
+  const ErasureState erasure = state.part_table().erasure().value_or(ErasureState());
   Result<std::vector<PartPointer>> parts =
       co_await catalog_reader_.ReadParts(state.part_table(), {}, deadline);
   if (parts.code() == StatusCode::kMissingObject) {  // Only the leader has the current runs.
     co_return AllParts{.needs_lock = true};
   }
   DEED_CO_RETURN_IF_ERROR(parts.status());
+  parts = co_await RunOnWorker(runtime_, [erasure, copies = *std::move(parts)]() mutable {
+    for (PartPointer& part : copies) {
+      part = AddErasedEpochs(erasure, std::move(part));  // S123
+    }
+    return std::move(copies);
+  });
   co_return AllParts{.parts = *std::move(parts), .is_written = is_written};
 }
 

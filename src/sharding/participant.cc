@@ -200,6 +200,11 @@ class Participant {
     reply.clear_is_truncated();
     size_t size_bytes = 0;
     const auto is_full = [&] { return reply.is_truncated() || reply.shard().has_unread_parts(); };
+    const auto prepare_for_copy = [&](const PartPointer& part) {  // S123
+      const std::optional<ErasureState>& erasure = shard_->state().part_table().erasure();
+      return erasure && lock.mode() != pb::ShardRequest::RESHARD ? AddErasedEpochs(*erasure, part)
+                                                                 : part;
+    };
     const auto add = [&](const PartPointer& part) {
       if (lock.has_max_read_bytes() && size_bytes >= lock.max_read_bytes()) {
         reply.mutable_shard()->set_has_unread_parts(true);
@@ -212,7 +217,7 @@ class Participant {
       }
       const PartPointer sent = lock.reads_all_contents() || std::ranges::binary_search(
                                                                 lock.content_names(), part->name())
-                                   ? part
+                                   ? prepare_for_copy(part)
                                    : SummarizePart(*part, /*keeps_attributes=*/false);
       size_bytes += sent->bytes().size();
       *reply.add_parts() = sent->Decode();

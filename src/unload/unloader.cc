@@ -19,10 +19,10 @@
 #include "format/keys.h"
 #include "pool/binding.h"
 #include "pool/unloaded_directory.h"
+#include "repack/shard_isolator.h"
 #include "replica/marker_snapshot.h"
 #include "runtime/backoff.h"
 #include "runtime/offload.h"
-#include "unload/shard_isolator.h"
 #include "unload/waker.h"
 
 namespace deed {
@@ -69,7 +69,7 @@ class LogUnloader {
         idle_timeout_(tuning.idle_timeout.value_or(retention + tuning.min_led_time)),
         session_(session),
         pool_(node.pool.CreateBackgroundAccess(node.pool.store)),
-        isolator_(pool_, repack_tuning, session, node.epochs, node.holds, node.references) {}
+        isolator_(pool_, repack_tuning, node.own_log, node.epochs, node.holds, node.references) {}
 
   Task<> Run() {
     while (true) {
@@ -199,8 +199,10 @@ class LogUnloader {
   }
 
   bool IsTooLarge(const ShardLeader& shard) const {
-    return shard.state().EstimateEncodedBytes() > tuning_.max_state_bytes ||
-           !shard.state().part_table().runs().empty() || HasFormerRuns(shard.state().part_table());
+    // Each unloading scans the runs.
+    const PartTable& table = shard.state().part_table();
+    return shard.state().EstimateEncodedBytes() + GetRunBytes(table) > tuning_.max_state_bytes ||
+           HasFormerRuns(table);
   }
 
   bool NeedsLeaderForExpiry(const ShardLeader& shard) const {
@@ -269,7 +271,7 @@ class LogUnloader {
     if (!CanRelease(shard, is_due)) {
       co_return false;
     }
-    if (!co_await isolator_.IsolateShard(*shard)) {
+    if (!co_await isolator_.IsolateShard(shard)) {
       shard->RecordUse(runtime_.GetTime());  // Delays the next try.
       co_return false;
     }

@@ -2,29 +2,24 @@
 
 #include <gtest/gtest.h>
 
+#include "catalog/erasure_state.h"
 #include "gc/cut_waiter.h"
-#include "leader/erasure_progress.h"
+#include "repack/shard_scan.h"
 
 namespace deed {
 namespace {
 
 class ErasureSummaryTest : public ::testing::Test {
  protected:
-  ErasureSummaryTest() {
-    state_.set_erasure_request_number(1);
-    state_.set_erase_until_clock_ms(1);
-  }
+  ErasureSummaryTest() { state_.set_announced_round(9); }
 
-  // Returns true if the request is executed after a cut with one log that has this report.
-  bool AddCut(const std::vector<uint32_t>& shards, const std::vector<uint32_t>& objects = {},
-              uint64_t request_number = 1) {
+  // Returns the erased epoch of the pool after a cut with one log whose head reports `epoch`.
+  uint64_t AddCut(uint64_t epoch, pb::Head::State head_state = pb::Head::OPEN) {
     LogStatus log;
-    pb::ErasureReport& report = *log.head.mutable_erasure();
-    report.set_partial_request_number(request_number);
-    report.mutable_pending()->mutable_shards()->Add(shards.begin(), shards.end());
-    report.mutable_pending()->mutable_objects()->Add(objects.begin(), objects.end());
+    log.head.set_state(head_state);
+    log.head.mutable_erasure()->set_erased_epoch(epoch);
     summary_ = SummarizeErasure(state_, summary_, {log}, root_);
-    return summary_.erased_request_number() == 1;
+    return summary_.erased_epoch();
   }
 
   pb::CollectorState state_;
@@ -32,57 +27,79 @@ class ErasureSummaryTest : public ::testing::Test {
   pb::ErasureSummary summary_;
 };
 
-TEST_F(ErasureSummaryTest, AwaitsTwoConsecutiveCutsWithoutEachInitialShard) {
-  EXPECT_FALSE(AddCut({1}));
-  EXPECT_FALSE(AddCut({2}));
-  EXPECT_FALSE(AddCut({3}));
-  EXPECT_FALSE(AddCut({2}));
-  EXPECT_FALSE(AddCut({4}));
-  EXPECT_TRUE(AddCut({5}));
+TEST_F(ErasureSummaryTest, AwaitsTwoConsecutiveCuts) {
+  EXPECT_EQ(AddCut(5), 0);
+  EXPECT_EQ(AddCut(2), 2);
+  EXPECT_EQ(AddCut(5), 2);
+  EXPECT_EQ(AddCut(5), 5);
+  EXPECT_EQ(AddCut(2), 5);
 }
 
-TEST_F(ErasureSummaryTest, RestartsAfterACutWithoutAReport) {
-  EXPECT_FALSE(AddCut({1}));
-  EXPECT_FALSE(AddCut({1}));
-  EXPECT_FALSE(AddCut({}, {}, /*request_number=*/0));
-  EXPECT_FALSE(AddCut({2}));
-  EXPECT_FALSE(AddCut({2}));
-}
-
-TEST_F(ErasureSummaryTest, AwaitsAnObjectThatAPendingShardMayHavePassedOn) {
-  EXPECT_FALSE(AddCut({1}));
-  EXPECT_FALSE(AddCut({}));
-  EXPECT_FALSE(AddCut({}, {2}));
-  EXPECT_FALSE(AddCut({}, {3}));
-  EXPECT_TRUE(AddCut({}, {4}));
+TEST_F(ErasureSummaryTest, RestartsAfterACutWithAnUnfoldedLog) {
+  EXPECT_EQ(AddCut(5), 0);
+  EXPECT_EQ(AddCut(5, pb::Head::FENCED), 0);
+  EXPECT_EQ(AddCut(5), 0);
 }
 
 TEST_F(ErasureSummaryTest, TheReportOfASealedLogDoesNotCoverItsTail) {
-  EXPECT_FALSE(AddCut({1}));
-  EXPECT_FALSE(AddCut({}));
+  EXPECT_EQ(AddCut(5), 0);
   pb::LogCut::Sealed& sealed = *root_.add_cut()->mutable_sealed();
   sealed.add_terms()->set_namespace_name("table");
-  sealed.set_seal_position(1);
-  EXPECT_FALSE(AddCut({}));
+  sealed.set_erased_epoch(1);
+  EXPECT_EQ(AddCut(5, pb::Head::FENCED), 1);
 }
 
-TEST(ErasureProgressTest, AnUnobservedCopyOrAReleaseSuspendsPartialReportsForTheNextCut) {
-  ErasureProgress progress;
-  progress.RecordEmptyLog(/*request_number=*/7);
-  const auto get_number = [&](uint64_t epoch) {
-    return progress.EndCheckpoint({}, epoch, {}).partial_request_number();
-  };
+// Returns the erased epoch of a copy of a part in a segment, whose span has `span_epoch`.
+uint64_t GetEpochOfCopy(const ErasureState& state, uint64_t index, uint64_t span_epoch) {
   pb::Part part;
-  part.mutable_content()->add_spans()->set_write_time_ms(1);
-  progress.RecordChange({.added = {SerializePart(part)}}, /*is_observed=*/false, /*min_epoch=*/1);
-  EXPECT_EQ(get_number(2), 0);
-  EXPECT_EQ(get_number(3), 7);
+  part.set_commit_time_ms(1);
+  part.mutable_version()->set_index(index);
+  pb::Span& span = *part.mutable_content()->add_spans();
+  span.set_object_id(ObjectId::ForSegment({1}, 0).encoded());
+  span.set_write_time_ms(1);
+  span.set_erased_epoch(span_epoch);
+  std::string buffer;
+  return GetIncomingErasedEpoch(
+      *SerializePart(GetFieldsForCopy(*AddErasedEpochs(state, SerializePart(part)), buffer)));
+}
 
-  pb::Checkpoint checkpoint;
-  checkpoint.add_terms()->set_is_released(true);
-  EXPECT_EQ(progress.EndCheckpoint(checkpoint, 3, {}).partial_request_number(), 0);
-  EXPECT_EQ(get_number(4), 0);
-  EXPECT_EQ(get_number(5), 7);
+TEST(ErasureStateTest, VerificationCoversOnlyEarlierParts) {
+  const ErasureState state{.erased_epoch = 2, .verified_epoch = 5, .verified_index = 10};
+  EXPECT_EQ(GetEpochOfCopy(state, 10, 0), 5);
+  EXPECT_EQ(GetEpochOfCopy(state, 11, 0), 2);
+  EXPECT_EQ(GetEpochOfCopy(state, 11, 3), 3);
+  EXPECT_EQ(GetEpochOfCopy(state, 11, kUnboundedEpoch), 5);
+}
+
+TEST(CoverageMapTest, CountsSharedBytesOnce) {
+  CoverageMap coverage(0, 100);
+  for (const auto& [offset, end_offset] :
+       {std::pair<uint64_t, uint64_t>(60, 100), {0, 30}, {0, 30}, {20, 40}}) {
+    coverage.AddRange({"pack", 100, offset, end_offset});
+  }
+  EXPECT_TRUE(coverage.IsSparse("pack", 0.81));
+  EXPECT_FALSE(coverage.IsSparse("pack", 0.79));
+  coverage.AddRange({"pack", 100, 40, 60});
+  EXPECT_FALSE(coverage.HasSparseObject(1));
+}
+
+TEST(CoverageMapTest, PassesOfBoundedSizeCoverEachObjectOnce) {
+  std::vector<int> pass_counts(200);
+  for (uint64_t first_hash = 0; first_hash < CoverageMap::kHashCount;) {
+    CoverageMap coverage(first_hash, 20);
+    for (size_t index = 0; index < pass_counts.size(); ++index) {
+      coverage.AddRange({std::to_string(index), 2, 0, 1});
+    }
+    int object_count = 0;
+    for (size_t index = 0; index < pass_counts.size(); ++index) {
+      const int count = coverage.IsSparse(std::to_string(index), 1) ? 1 : 0;
+      pass_counts[index] += count;
+      object_count += count;
+    }
+    EXPECT_LE(object_count, 20);
+    first_hash = coverage.end_hash();
+  }
+  EXPECT_EQ(pass_counts, std::vector(200, 1));
 }
 
 }  // namespace

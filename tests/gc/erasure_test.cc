@@ -108,6 +108,48 @@ class ErasureTest : public CollectorFixture {
     EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
   }
 
+  // Runs `step` with a new name until an erasure ends.
+  void ExpectErasureDuring(sim::SimNode& node,
+                           const std::function<void(const std::string&)>& step) {
+    const auto report = StartErasure(node, /*retention=*/0s, /*timeout=*/2min);
+    for (int index = 0; !report.IsReady(); ++index) {
+      step(fmt::format("name-{}", index));
+      RunFor(200ms);
+    }
+    EXPECT_EQ(report.Get().status().message(), "");
+    EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
+  }
+
+  // The parts "kept" and "part" share a segment.
+  static void PublishPair(sim::SimNode& node) {
+    std::ignore = CommitTransaction(
+        node, {{Put{"table", "kept", *node.Run(node.StageFiles({{"data", "live"}}))},
+                Put{"table", "part", *node.Run(node.StageFiles({{"data", "secret"}}))}}});
+  }
+
+  static void PublishBesideRemovedPart(sim::SimNode& node) {
+    PublishPair(node);
+    Commit(node, Remove{"table", "part"});
+  }
+
+  // The node tracks no part, and the run in `run_key_` has a part that is removed.
+  sim::SimNode& StartNodeWithStoredSecret() {
+    NodeTuning& tuning = cluster_.default_config().tuning;
+    tuning.leader.catalog.flush_bytes = 1;
+    tuning.repack.tracked_manifest_bytes = 0;
+    tuning.unload.idle_timeout = 60min;
+    sim::SimNode& node = cluster_.StartNode("node");
+    PublishPair(node);
+    RunFor(2s);
+    const ShardLeaderPointer shard = node.core().components().own_log.Find(ShardId("table"));
+    run_key_ = GetCopyKey(*shard->state().part_table().runs().GetRuns().at(0), 0);
+    for (int index = 0; index < 3; ++index) {
+      Publish(node, fmt::format("large-{}", index), MakeBlobFiles("live"));
+    }
+    Commit(node, Remove{"table", "part"});
+    return node;
+  }
+
   // Readers see `mutation` of "table", whose leader applies it only a minute or more later.
   void ExpectErasureAfterUnappliedMutation(Mutation mutation) {
     options().collector.undo_period = 60min;
@@ -129,6 +171,8 @@ class ErasureTest : public CollectorFixture {
     EXPECT_TRUE(Erase(leader).ok());
     EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
   }
+
+  std::string run_key_;
 };
 
 Task<> PublishPart(sim::SimNode& node, std::string name) {
@@ -366,31 +410,93 @@ TEST_F(ErasureTest, FinishesWhileAPartOfAnOldPackIsCloned) {
       [](const std::string& name) -> Mutation { return Clone{"table", "0", name, "target"}; });
 }
 
-TEST_F(ErasureTest, PauseStopsTheRepackOfUnconfirmedObjects) {
-  const auto [node, report] = StartErasureBesideFullPack();
-  sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kTransient);
-  TimePoint rename_time = GetDeadline(1s);
-  for (int index = 0; ReadIndex().root->erasure().unconfirmed().objects().empty();) {
-    if (GetDeadline(0s) >= rename_time) {
-      ASSERT_LT(index, 200);
-      const std::string name = std::to_string(index++);
-      SpawnFuture(node.tasks(), node.core().Commit({{Rename{"table", name, name, "target"}}}));
-      rename_time += 1s;
-    }
-  }
-  // The leader of the pack reads that list once it sees the next round, which the delay prevents.
-  node.store().SetInterceptor([](const sim::StoreEvent&) { return Duration(400ms); });
-  EditState(admin, [](pb::CollectorState& state) { state.set_is_paused(true); });
-  node.store().SetInterceptor(nullptr);
-  ASSERT_FALSE(node.Run(report.Take()).ok());
+TEST_F(ErasureTest, PauseStopsTheRepackOfARequest) {
+  sim::SimNode& node = cluster_.StartNode("node");
+  Publish(node, "part", MakeInlineFiles("live"));
   // An erasure that was killed just before the pause leaves this state.
-  EditState(admin, [](pb::CollectorState& state) {
-    state.set_announced_round(state.committed_round() + 1);
+  EditState(node, [](pb::CollectorState& state) {
+    state.set_is_paused(true);
+    state.set_erasure_request_number(state.announced_round() * kMaxErasureRequestsPerRound + 1);
+    state.set_announced_round(state.announced_round() + 1);
     state.set_erase_until_clock_ms(UINT64_MAX);
   });
-  const auto relocated_count = GetCounter("repack.relocated_parts");
   RunFor(30s);
-  EXPECT_EQ(GetCounter("repack.relocated_parts"), relocated_count);
+  EXPECT_EQ(GetCounter("repack.relocated_parts"), 0);
+  EditState(node, [](pb::CollectorState& state) { state.set_is_paused(false); });
+  RunFor(30s);
+  EXPECT_EQ(GetCounter("repack.relocated_parts"), 1);
+}
+
+TEST_F(ErasureTest, FinishesWhileNewTablesRenameTheirPartsAndAreDropped) {
+  options().collector.undo_period = 60min;
+  sim::SimNode& node = cluster_.StartNode("node");
+  PublishAndDrop(node);
+  ExpectErasureDuring(node, [&](const std::string& table) {
+    ASSERT_TRUE(node.Run(node.Publish({table, "temporary", {}}, {{"data", "live"}})).ok());
+    Commit(node, Rename{table, "temporary", "part"});
+    Commit(node, Drop{table});
+  });
+}
+
+TEST_F(ErasureTest, FinishesWhileAPartOfAnUnloadedTableIsCloned) {
+  cluster_.default_config().tuning.unload = {.idle_timeout = 2s, .min_led_time = 2s};
+  sim::SimNode& node = cluster_.StartNode("node");
+  for (const char* name : {"part", "other"}) {
+    ASSERT_TRUE(node.Run(node.Publish({"idle", name, {}}, {{"data", name}})).ok());
+  }
+  RunFor(1min);
+  ASSERT_EQ(GetCounter("node.shards_unloaded"), 1);
+  PublishAndDrop(node);
+  ExpectErasureDuring(
+      node, [&](const std::string& name) { Commit(node, Clone{"idle", "part", name, "table"}); });
+}
+
+TEST_F(ErasureTest, FinishesWhileCommandsCloneAPart) {
+  sim::SimNode& node = cluster_.StartNode("node");
+  PublishBesideRemovedPart(node);
+  ExpectErasureDuring(node, [&](const std::string& table) {
+    sim::SimNode& command = cluster_.StartNode(table, NodeMode::kTransient);
+    Commit(command, Clone{"table", "kept", "kept", table});
+    cluster_.CloseNode(command);
+  });
+}
+
+TEST_F(ErasureTest, FinishesWhileATableKeepsChangingItsLeader) {
+  options().collector.interval = 8s;
+  sim::SimNode* leader = &cluster_.StartNode("first");
+  sim::SimNode* other = &cluster_.StartNode("second");
+  PublishBesideRemovedPart(*leader);
+  ExpectErasureDuring(*leader, [&](const std::string& /*name*/) {
+    std::swap(leader, other);
+    ASSERT_TRUE(leader
+                    ->Run(leader->core().components().directory.Establish(
+                        ShardId("table"), LeaderDirectory::Goal::kLocalLeader, GetDeadline()))
+                    .ok());
+    RunFor(2s);
+  });
+}
+
+TEST_F(ErasureTest, ErasesRunsAndTheSegmentsOfUntrackedParts) {
+  sim::SimNode& node = StartNodeWithStoredSecret();
+  EXPECT_EQ(Erase(node).message(), "");
+  EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
+  EXPECT_FALSE(objects().Contains(run_key_));
+  ExpectFiles(node, "kept", {{"data", "live"}});
+}
+
+TEST_F(ErasureTest, PeriodErasesRunsAndTheSegmentsOfUntrackedPartsAcrossRestarts) {
+  options().collector.erasure_period = 5min;
+  sim::SimNode* node = &StartNodeWithStoredSecret();
+  options().collector.is_enabled = true;
+  for (int index = 0; index < 4; ++index) {
+    cluster_.CrashNode(*node);
+    node = &cluster_.StartNode("node");
+    Publish(*node, std::to_string(index), MakeBlobFiles("live"));
+    RunFor(2min);
+  }
+  EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
+  EXPECT_FALSE(objects().Contains(run_key_));
+  ExpectFiles(*node, "kept", {{"data", "live"}});
 }
 
 // The part shares a segment with removed bytes, and leaves each table before its repack.

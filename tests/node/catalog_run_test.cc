@@ -19,6 +19,7 @@ class CatalogRunTest : public ::testing::Test {
     config.options.max_shard_count = 3;
     config.options.split_load = 50;
     config.options.join_delay = 60s;
+    config.tuning.unload.idle_timeout = 60min;  // Only shards with a leader are joined.
     config.options.collector.retention = 30s;
     for (const char* server_id : {"first", "second", "third"}) {
       nodes_.push_back(&cluster_.StartNode(server_id));
