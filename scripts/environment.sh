@@ -29,6 +29,11 @@ readonly CLIENT_PACKAGES=(python=3.11 deltalake=1.5.0 nodejs=22 pyarrow=25.0.0 r
 readonly AWS_CLI_PACKAGES=(awscli=2.36.47)
 readonly LANCE_PACKAGES=(python=3.10 pylance=0.38.3)
 
+# The extension uses DuckDB's C++ API, so it loads only into this version.
+DUCKDB_VERSION=$(<extensions/duckdb/duckdb_version)
+readonly DUCKDB_VERSION
+readonly DUCKDB_PACKAGES=(python=3.12 nodejs=22 {duckdb-cli,python-duckdb}="$DUCKDB_VERSION")
+
 # Versions 0.2.0, 0.3.0 and 0.4.0, for tests/upgrade and tests/reproductions.
 readonly PREVIOUS_RELEASE_COMMIT=0e5c958
 readonly FORMAT_3_RELEASE_COMMIT=6958471
@@ -156,6 +161,22 @@ install_npm_packages() {
 
 install_engines() {
   install_table_formats
+  install_duckdb
   install_conda_packages .tools/engines/aws "${AWS_CLI_PACKAGES[@]}"
   install_npm_packages tests/engines .tools/engines/chdb
+}
+
+# Neither Debian nor conda-forge has this version's C++ headers. DuckDB's own npm package does.
+install_duckdb() {
+  local directory=.tools/duckdb
+  install_conda_tools
+  install_conda_packages "$directory" "${DUCKDB_PACKAGES[@]}"
+  if [[ ! -d $directory/source ]]; then
+    print_step "Unpacking the headers of DuckDB $DUCKDB_VERSION into $directory/"
+    PATH=$PWD/$directory/bin:$PATH npm pack --silent --pack-destination "$directory" \
+      "duckdb@$DUCKDB_VERSION"
+    tar --extract --directory "$directory" --file "$directory/duckdb-$DUCKDB_VERSION.tgz" \
+      package/src/duckdb
+    mv "$directory/package/src/duckdb" "$directory/source"
+  fi
 }

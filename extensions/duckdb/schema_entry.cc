@@ -1,0 +1,85 @@
+#include "extensions/duckdb/schema_entry.h"
+
+#include <utility>
+
+#include "duckdb/common/enum_util.hpp"
+#include "duckdb/parser/parsed_data/drop_info.hpp"
+#include "duckdb/planner/parsed_data/bound_create_table_info.hpp"
+#include "extensions/duckdb/pool_catalog.h"
+#include "extensions/duckdb/table_entry.h"
+
+namespace duckdb::deedstore {
+
+SchemaEntry::Entry SchemaEntry::CreateTable(CatalogTransaction transaction,
+                                            BoundCreateTableInfo& info) {
+  auto& current = SqlTransaction::GetCurrent(transaction.GetContext(), catalog);
+  auto definition =
+      TableDefinition::Create(info.Base(), catalog.Cast<PoolCatalog>().pool().CreateUniqueName());
+  if (const TableEntry* existing = current.FindTable(definition.name)) {
+    if (info.Base().on_conflict == OnCreateConflict::IGNORE_ON_CONFLICT) {
+      return nullptr;
+    }
+    if (info.Base().on_conflict == OnCreateConflict::REPLACE_ON_CONFLICT) {
+      current.DropTable(*existing);
+    }
+  }
+  return current.CreateTable(std::move(definition));
+}
+
+SchemaEntry::Entry SchemaEntry::LookupEntry(CatalogTransaction transaction,
+                                            const EntryLookupInfo& lookup) {
+  if (lookup.GetCatalogType() != CatalogType::TABLE_ENTRY) {
+    return nullptr;
+  }
+  return SqlTransaction::GetCurrent(transaction.GetContext(), catalog)
+      .FindTable(lookup.GetEntryName());
+}
+
+void SchemaEntry::Scan(ClientContext& context, CatalogType type, const Visitor& visit) {
+  if (type != CatalogType::TABLE_ENTRY) {
+    return;
+  }
+  for (TableEntry* entry : SqlTransaction::GetCurrent(context, catalog).ListTables()) {
+    visit(*entry);
+  }
+}
+
+void SchemaEntry::Alter(CatalogTransaction transaction, AlterInfo& info) {
+  if (info.type != AlterType::ALTER_TABLE) {
+    ThrowUnsupported(EnumUtil::ToString(info.type));
+  }
+  auto& current = SqlTransaction::GetCurrent(transaction.GetContext(), catalog);
+  const TableEntry* entry = current.FindTable(info.name);
+  if (entry == nullptr) {
+    throw CatalogException("Table \"%s\" does not exist", info.name);
+  }
+  TableDefinition definition = *entry->definition();
+  switch (const AlterTableType change = info.Cast<AlterTableInfo>().alter_table_type) {
+    case AlterTableType::RENAME_TABLE:
+      current.RenameTable(*entry, info.Cast<RenameTableInfo>().new_table_name);
+      return;
+    case AlterTableType::ADD_COLUMN:
+      definition.AddColumn(transaction.GetContext(), info.Cast<AddColumnInfo>());
+      break;
+    case AlterTableType::RENAME_COLUMN:
+      definition.RenameColumn(info.Cast<RenameColumnInfo>());
+      break;
+    default:
+      ThrowUnsupported("ALTER TABLE with " + EnumUtil::ToString(change));
+  }
+  // A new version would refuse the running inserts of all processes.
+  if (definition.Encode() != entry->definition()->Encode()) {
+    current.AlterTable(*entry, std::move(definition));
+  }
+}
+
+void SchemaEntry::DropEntry(ClientContext& context, DropInfo& info) {
+  auto& current = SqlTransaction::GetCurrent(context, catalog);
+  const TableEntry* entry = current.FindTable(info.name);
+  if (entry == nullptr) {
+    throw CatalogException("Table \"%s\" does not exist", info.name);
+  }
+  current.DropTable(*entry);
+}
+
+}  // namespace duckdb::deedstore

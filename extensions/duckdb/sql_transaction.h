@@ -1,0 +1,81 @@
+// The state of one SQL transaction, which commits as one transaction of the pool.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "duckdb/transaction/transaction.hpp"
+#include "extensions/duckdb/data_part.h"
+#include "extensions/duckdb/merge_lock.h"
+
+namespace duckdb::deedstore {
+
+class PoolCatalog;
+class TableEntry;
+
+// Thread-safe, since the operators of one statement run on several threads.
+class SqlTransaction : public Transaction {
+ public:
+  static SqlTransaction& GetCurrent(ClientContext& context, Catalog& catalog);
+
+  SqlTransaction(TransactionManager& manager, ClientContext& context, PoolCatalog& catalog);
+  ~SqlTransaction() override;
+
+  // Entries stay valid until the transaction ends. FindTable returns null for an absent table.
+  TableEntry* FindTable(const std::string& table_name);
+  std::vector<TableEntry*> ListTables();
+
+  // The name must be absent.
+  TableEntry& CreateTable(TableDefinition definition);
+  void AlterTable(const TableEntry& entry, TableDefinition definition);
+  void RenameTable(const TableEntry& entry, const std::string& new_name);
+  void DropTable(const TableEntry& entry);
+
+  // Keeps merges from replacing the table's parts until the transaction ends.
+  void PauseMerges(const TableEntry& entry);
+
+  // The first call for a table selects its revision. The result includes this transaction's
+  // changes.
+  DataParts ListParts(const TableEntry& entry);
+  void ReplaceParts(const TableEntry& entry, const DataParts& removed, const DataParts& added);
+
+  // Throws unless the commit is proven.
+  void Commit();
+
+ private:
+  struct TableState {
+    deed::NamespaceProperties GetProperties() const {
+      return stored ? stored->properties : deed::NamespaceProperties();
+    }
+
+    TableEntry* entry = nullptr;                // Null if the table is absent.
+    std::shared_ptr<const StoredTable> stored;  // What the transaction read; null if absent.
+    bool is_modified = false;
+    bool is_rename_target = false;
+    std::optional<DataParts> committed_parts;
+    DataParts added_parts;
+    std::unique_ptr<MergeLock> pause;
+  };
+
+  void LoadTables(std::vector<std::string> namespace_names);
+  TableEntry* CreateEntry(std::shared_ptr<const TableDefinition> definition);
+  TableState& GetState(const TableEntry& entry);
+  // Makes the commit require the definition that the transaction has read.
+  TableState& BeginModification(const TableEntry& entry);
+  TableState& CreateNamespace(TableDefinition definition, deed::NamespaceProperties properties);
+
+  ClientContext& client_;
+  PoolCatalog& catalog_;
+  Pool& pool_;
+  std::recursive_mutex mutex_;
+  std::map<std::string, TableState> tables_;  // By namespace name.
+  std::vector<std::unique_ptr<TableEntry>> entries_;
+  // All mutations but the puts of `added_parts`, which a later statement may still remove.
+  std::vector<deed::Mutation> mutations_;
+};
+
+}  // namespace duckdb::deedstore
