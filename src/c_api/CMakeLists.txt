@@ -1,0 +1,1 @@
+deed_add_layer(c_api deed_library)
