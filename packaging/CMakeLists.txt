@@ -3,7 +3,7 @@ include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
 set(library_layers base runtime net store format attempt log catalog pool data gc replica peer
-  leader placement routing repack unload node service library)
+  leader placement routing repack unload node service library c_api)
 list(TRANSFORM library_layers REPLACE ".+" "$<TARGET_OBJECTS:deed_\\0>" OUTPUT_VARIABLE objects)
 add_library(deedstore SHARED ${objects})
 add_library(deedstore::deedstore ALIAS deedstore)

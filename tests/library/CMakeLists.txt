@@ -1,1 +1,1 @@
-deed_add_test(library deed_library deed_emulator deed_sim_world)
+deed_add_test(library deed_c_api deed_emulator deed_sim_world)

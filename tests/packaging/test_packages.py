@@ -106,7 +106,8 @@ def test_library_exports_exactly_the_public_functions(package_prefix):
         code = re.sub(r"//.*|\[\[\w+\]\]|\b(virtual|return) [^;]*;", "", header.read_text())
         declarations = r"^ *\w[\w:<> ]+ ([A-Z]\w+)\((?:(?!\{\n)[^;])*?\)(?: const)?;"
         declared_names.update(re.findall(declarations, code, re.MULTILINE))
-    assert all(name.startswith("deed::") for name in exported_names)
+        declared_names.update(re.findall(r"\b(deed_\w+)\(", code))
+    assert all(name.startswith(("deed::", "deed_")) for name in exported_names)
     assert {name.rpartition("::")[2] for name in exported_names} == declared_names
 
 
@@ -116,6 +117,17 @@ def test_cpp_example_runs_with_find_package(prefix_name, request, cluster, names
     example = build_with_gcc(project, request.getfixturevalue(prefix_name)) / "ingest_merge_query"
     assert run_command(example, namespace, env=get_pool_env(cluster)).stdout == EXAMPLE_OUTPUT
     assert cluster.nodes[0].list_names(namespace) == ["all_1_3_1"]
+
+
+def test_c_example_runs(package_prefix, cluster, namespace, tmp_path):
+    library_directory = find_library(package_prefix).parent
+    flags = ["-std=c11", *STRICT_FLAGS[1:], f"-I{package_prefix}/include", "-ldeedstore"]
+    flags += [f"-L{library_directory}", f"-Wl,-rpath,{library_directory}"]
+    example = tmp_path / "example"
+    run_command("gcc", REPOSITORY_ROOT / "examples/c/publish_and_read.c", *flags, "-o", example)
+    for outcome in ("committed", "already_exists"):
+        output = run_command(example, namespace, env=get_pool_env(cluster)).stdout
+        assert output == f"{outcome}\nall_1_1_0/value.txt: 42\n"
 
 
 def test_library_manual_runs_beside_another_protobuf(package_prefix, start_cluster, tmp_path):
