@@ -903,7 +903,8 @@ components:
         allow_empty: {type: boolean}
     RestoreReport:
       type: object
-      required: [revision, part_count, size, skipped_part_count, copied_part_count, copied_bytes]
+      description: While truncated, repeat the request with next_start_after as start_after.
+      required: [revision, part_count, size, skipped_part_count, copied_part_count, copied_bytes, truncated]
       properties:
         revision: {type: string}
         part_count: {type: integer, format: int64}
@@ -912,6 +913,8 @@ components:
         copied_part_count: {type: integer, format: int64}
         copied_bytes: {type: integer, format: int64}
         expiry_time_ms: {type: integer, format: int64}
+        truncated: {type: boolean}
+        next_start_after: {type: string}
     SnapshotRequest:
       type: object
       required: [to_namespace]

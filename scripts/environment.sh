@@ -32,7 +32,7 @@ readonly LANCE_PACKAGES=(python=3.10 pylance=0.38.3)
 # The extension uses DuckDB's C++ API, so it loads only into this version.
 DUCKDB_VERSION=$(<extensions/duckdb/duckdb_version)
 readonly DUCKDB_VERSION
-readonly DUCKDB_PACKAGES=(python=3.12 nodejs=22 {duckdb-cli,python-duckdb}="$DUCKDB_VERSION")
+readonly DUCKDB_PACKAGES=(python=3.12 nodejs=22 {duckdb-cli,python-duckdb}"=$DUCKDB_VERSION")
 
 # Versions 0.2.0, 0.3.0 and 0.4.0, for tests/upgrade and tests/reproductions.
 readonly PREVIOUS_RELEASE_COMMIT=0e5c958

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "duckdb/storage/external_file_cache.hpp"
+#include "extensions/duckdb/part_file_system.h"
 #include "extensions/duckdb/stoppable_sleep.h"
 
 namespace duckdb::deedstore {
@@ -18,7 +19,9 @@ std::unique_ptr<DuckDB> OpenMergeDatabase() {
   config.options.use_temporary_directory = false;
   config.options.autoinstall_known_extensions = false;
   config.options.autoload_known_extensions = false;
-  return std::make_unique<DuckDB>(nullptr, &config);
+  auto database = std::make_unique<DuckDB>(nullptr, &config);
+  database->GetFileSystem().RegisterSubSystem(CreatePartFileSystem());
+  return database;
 }
 
 }  // namespace

@@ -1,7 +1,11 @@
 #include "extensions/duckdb/table_entry.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "duckdb/planner/expression/bound_columnref_expression.hpp"
+#include "duckdb/planner/operator/logical_get.hpp"
+#include "duckdb/planner/operator/logical_projection.hpp"
 #include "duckdb/planner/operator/logical_update.hpp"
 #include "duckdb/storage/table_storage_info.hpp"
 #include "extensions/duckdb/pool_catalog.h"
@@ -45,11 +49,23 @@ void TableEntry::BindUpdateConstraints(Binder& /*binder*/, LogicalGet& get,
                                        LogicalProjection& projection, LogicalUpdate& update,
                                        ClientContext& /*context*/) {
   // An update deletes each row and inserts it again, so it needs the unchanged columns too.
-  physical_index_set_t all_columns;
+  // LogicalUpdate::BindExtraColumns would scan a column twice, which the Parquet reader rejects.
   for (const auto& column : columns.Physical()) {
-    all_columns.insert(column.Physical());
+    if (std::ranges::count(update.columns, column.Physical()) > 0) {
+      continue;
+    }
+    const auto& scanned = get.GetColumnIds();
+    const idx_t scan_index =
+        std::ranges::find(scanned, column.Oid(), &ColumnIndex::GetPrimaryIndex) - scanned.begin();
+    if (scan_index == scanned.size()) {
+      get.AddColumnId(column.Oid());
+    }
+    update.columns.push_back(column.Physical());
+    update.expressions.push_back(make_uniq<BoundColumnRefExpression>(
+        column.Type(), ColumnBinding(projection.table_index, projection.expressions.size())));
+    projection.expressions.push_back(make_uniq<BoundColumnRefExpression>(
+        column.Type(), ColumnBinding(get.table_index, scan_index)));
   }
-  LogicalUpdate::BindExtraColumns(*this, get, projection, update, all_columns);
 }
 
 }  // namespace duckdb::deedstore

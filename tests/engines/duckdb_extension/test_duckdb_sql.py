@@ -51,7 +51,7 @@ def test_extreme_values_of_each_type_survive_filters_and_merges(attach):
         ("BLOB", [r"'\xFF\xFF'", r"'\x00'", "''", r"'\x80abcdefghi'"]),
         ("INTERVAL", ["'1 microsecond'", "'-3 days'", "'30 days'", "'1 month'"]),
         ("HUGEINT", ["9", "10", "-1", "9007199254740993"]),
-        ("TIMESTAMP_S", ["'infinity'", "'-infinity'", "'1969-12-31 23:59:59'"]),
+        ("TIMESTAMP_S", ["'9999-12-31'", "'0001-01-01'", "'1969-12-31 23:59:59'"]),
         ("TIMESTAMP_MS", ["'infinity'", "'-infinity'", "'1969-12-31 23:59:59.999'"]),
         ("TIMESTAMP_NS", ["'infinity'", "'-infinity'", "'1969-12-31 23:59:59.999999999'"]),
         ("TIMESTAMPTZ", ["'infinity'", "'2024-03-31 02:30:00+02'", "'0100-01-01'"]),
@@ -88,8 +88,8 @@ SELECT pair.a, sum(pair.b) FROM t WHERE pair.a > 2 AND pair.b < 1000 GROUP BY AL
 FROM t ORDER BY id DESC LIMIT 3
 WITH c AS NOT MATERIALIZED (FROM t WHERE id < 9) SELECT count(*) FROM c, c AS d WHERE c.id < d.id
 CREATE TABLE u AS SELECT range % 10 AS id FROM range(30)
-UPDATE t SET label = 'joined' FROM u WHERE t.id = u.id
-DELETE FROM t USING u WHERE t.id = u.id + 5
+UPDATE t SET label = 'joined' FROM u WHERE t.id = u.id; FROM t WHERE id < 20
+DELETE FROM t USING u WHERE t.id = u.id + 5; FROM t WHERE id < 20
 UPDATE t SET label = DEFAULT WHERE id IN (SELECT id + 100 FROM u)
 UPDATE u SET id = id + 1
 ALTER TABLE t ADD COLUMN price DECIMAL(9, 2) DEFAULT 1.5
@@ -172,6 +172,7 @@ def test_unsupported_sql_is_refused_and_changes_nothing(attach):
         "CREATE TABLE u (name VARCHAR COLLATE NOCASE)": "collation",
         "CREATE TABLE T (id INT)": "already exists",
         f"CREATE TABLE {'u' * 300} (id INT)": "255",
+        "CREATE TABLE u AS SELECT 'infinity'::TIMESTAMP_S": "Could not convert",
         "CREATE INDEX i ON t (id)": "indexes",
         "CREATE VIEW v AS FROM t": "views",
         "CREATE SCHEMA s": "schemas",
