@@ -154,7 +154,7 @@ def run_workload(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[s
         store = cluster.get_store_statistics()
         records = writers.read_records()
         database.attach_pool("READ_ONLY")
-        report = summarize_statements(records, arguments.duration_s) | {
+        totals = {
             "verified_row_count": check_rows(database, records, arguments.row_count),
             "part_count": database.run_sql("SELECT count(DISTINCT file_index) FROM db.events")[0][
                 0
@@ -162,7 +162,7 @@ def run_workload(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[s
             "store_requests": store["requests"],
             "deleted_object_count": store["deleted_object_count"],
         }
-    return report
+    return summarize_statements(records, arguments.duration_s) | totals
 
 
 def main() -> None:
