@@ -16,18 +16,19 @@ constexpr size_t kConcurrentCatalogRunCount = 4;
 }  // namespace
 
 Task<Status> ScanShardParts(FsckContext& context, ReplicaLoader& loader, bool includes_dropped,
-                            CatalogReader::BatchVisitor visit,
-                            std::function<void(const std::string&)> on_reload) {
+                            CatalogReader::BatchVisitor visit, TableSelector select_table) {
   std::string last_name;
   const auto visit_batch = [&](std::vector<PartPointer> parts) {
     last_name = parts.back()->name();
     return visit(std::move(parts));
   };
   for (std::set<std::string> failed_keys;;) {
+    DEED_CO_ASSIGN_OR_RETURN(PartTable table, select_table
+                                                  ? select_table(last_name)
+                                                  : Result<PartTable>(loader.state().part_table()));
     const Status status = co_await context.catalog.ScanParts(
-        loader.state().part_table(),
-        {.includes_dropped = includes_dropped, .includes_internal = true}, visit_batch, kNoDeadline,
-        last_name);
+        std::move(table), {.includes_dropped = includes_dropped, .includes_internal = true},
+        visit_batch, kNoDeadline, last_name);
     if (!context.IsDamage(status)) {
       co_return status;
     }
@@ -35,9 +36,6 @@ Task<Status> ScanShardParts(FsckContext& context, ReplicaLoader& loader, bool in
       co_return MakeError(StatusCode::kCorrupt, "a catalog run is lost: {}", status.message());
     }
     context.pool.runtime.Count<"fsck.reloaded_namespaces">();
-    if (on_reload) {
-      on_reload(last_name);
-    }
     DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context.GetDeadline()));
   }
 }

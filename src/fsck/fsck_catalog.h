@@ -10,12 +10,15 @@
 
 namespace deed {
 
+// Returns the table to scan after the name `last_name`, given the loader's current state.
+using TableSelector = std::function<Result<PartTable>(const std::string& last_name)>;
+
 // Visits the bound and the internal parts of the shard that `loader` has loaded, in name order. If
-// a run is missing, it calls `on_reload` with the last visited name, refreshes `loader`, and
-// continues after that name. Fails with kCorrupt if the new state needs that run too (S114).
+// a run is missing, it refreshes `loader`, and continues after the last visited name. Fails with
+// kCorrupt if the new state needs that run too (S114).
 Task<Status> ScanShardParts(FsckContext& context, ReplicaLoader& loader, bool includes_dropped,
                             CatalogReader::BatchVisitor visit,
-                            std::function<void(const std::string&)> on_reload = nullptr);
+                            TableSelector select_table = nullptr);
 
 // Refreshes `loader`. Returns null for an absent name.
 Task<Result<PartPointer>> ReadCurrentPart(FsckContext& context, ReplicaLoader& loader,

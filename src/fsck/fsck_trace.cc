@@ -7,7 +7,9 @@
 #include "attempt/listing.h"
 #include "base/names.h"
 #include "catalog/internal_parts.h"
+#include "format/shard_name.h"
 #include "fsck/fsck_catalog.h"
+#include "fsck/shard_group.h"
 #include "gc/index_root.h"
 #include "log/checkpoint.h"
 #include "log/log_evidence.h"
@@ -19,6 +21,7 @@ namespace deed {
 namespace {
 
 constexpr size_t kConcurrentNamespaceCount = 16;
+constexpr size_t kConcurrentShardCount = 4;
 constexpr size_t kConcurrentLogCount = 16;
 constexpr size_t kConcurrentReadsPerLog = 16;
 
@@ -182,38 +185,59 @@ class Tracer {
 
   Task<Status> TraceNamespaces() {
     // The loaders of one log share its tail while they overlap.
-    std::vector<std::pair<LogId, std::string>> names;
-    for (const auto& [name, entry] : namespaces_) {
-      if (!entry.is_traced) {
-        names.emplace_back(entry.log, name);
+    std::vector<std::pair<LogId, std::vector<std::string>>> groups;
+    for (const auto& [name, entry] : namespaces_) {  // The shards of a namespace are adjacent.
+      if (groups.empty() ||
+          GetNamespaceOfShard(groups.back().second.front()) != GetNamespaceOfShard(name)) {
+        groups.emplace_back(entry.log, std::vector<std::string>());
       }
+      groups.back().second.push_back(name);
     }
-    std::ranges::sort(names);
-    const auto trace = [&](size_t index) -> Task<Status> {
-      const std::string& name = names[index].second;
-      ReplicaLoader loader(pool_, context_.tails, ShardId(name));
-      TracedCounts::Step step = co_await counts_.BeginStep();
-      const Status status = co_await TraceNamespace(name, loader, namespaces_.at(name));
+    std::erase_if(groups, [this](const auto& group) {
+      return std::ranges::any_of(
+          group.second, [this](const std::string& name) { return namespaces_.at(name).is_traced; });
+    });
+    std::ranges::sort(groups);
+    co_return co_await context_.RunPhase(
+        "tracing namespaces", groups.size(), kConcurrentNamespaceCount,
+        [&](size_t index) { return TraceShards(std::move(groups[index].second)); });
+  }
+
+  Task<Status> TraceShards(std::vector<std::string> names) {
+    TracedCounts::Step step = co_await counts_.BeginStep();
+    ShardGroup group(context_);
+    co_await group.Load(std::move(names));
+    bool is_readable = true;
+    auto next_shard = group.shards().begin();
+    const auto trace = [&](size_t /*index*/) -> Task<Status> {
+      auto& [name, shard] = *next_shard++;
+      Status status = shard.status;
       if (status.ok()) {
-        step.Complete();
-      } else {
+        status = co_await TraceNamespace(name, group, namespaces_[name]);
+      }
+      if (!status.ok()) {
+        is_readable = false;
         summary_.unreadable_namespaces.insert(name);
         if (FindObjectKey(status.message()) == GetBindingKey(name)) {
           summary_.namespaces_with_lost_binding.insert(name);
         }
-        for (const pb::Binding::Term& term : loader.binding().value.terms()) {
+        for (const pb::Binding::Term& term : shard.loader.binding().value.terms()) {
           summary_.logs_of_unreadable_namespaces.insert({term.log_id()});
         }
       }
       co_return context_.AddDamage(
           status, {.kind = FsckProblemKind::kUnreadableNamespace, .namespace_name = name});
     };
-    co_return co_await context_.RunPhase("tracing namespaces", names.size(),
-                                         kConcurrentNamespaceCount, trace);
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunInParallel(pool_.runtime, group.shards().size(), kConcurrentShardCount, trace));
+    if (is_readable) {
+      step.Complete();
+    }
+    co_return Status();
   }
 
-  Task<Status> TraceNamespace(const std::string& name, ReplicaLoader& loader, Namespace& traced) {
-    DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
+  Task<Status> TraceNamespace(const std::string& name, ShardGroup& group, Namespace& traced) {
+    ReplicaLoader& loader = group.shards().at(name).loader;
     traced.traced_term = GetCurrentTerm(loader.binding().value).term();
     DEED_CO_RETURN_IF_ERROR(CheckBindingFollowsLog(loader.binding().value, ShardId(name),
                                                    traced.logged_term, traced.log));
@@ -227,7 +251,7 @@ class Tracer {
     }
     pb::FsckCheckpoint::Namespace result;
     result.set_name(name);
-    DEED_CO_RETURN_IF_ERROR(co_await TraceParts(loader, result));
+    DEED_CO_RETURN_IF_ERROR(co_await TraceParts(group, loader, result));
     if (!loader.state().partners().empty()) {
       summary_.partner_tables[name] = loader.state().partners();
     }
@@ -249,8 +273,15 @@ class Tracer {
                                   .namespace_name = name});
   }
 
-  Task<Status> TraceParts(ReplicaLoader& loader, pb::FsckCheckpoint::Namespace& result) {
-    const auto record_state = [&] {
+  Task<Status> TraceParts(const ShardGroup& group, ReplicaLoader& loader,
+                          pb::FsckCheckpoint::Namespace& result) {
+    const auto select_table = [&](const std::string& last_name) {
+      if (!last_name.empty()) {
+        pb::FsckCheckpoint::Namespace::NameRange& range = *result.add_earlier_ranges();
+        range.set_last_name(last_name);
+        range.set_term(result.term());
+        range.set_position(result.position());
+      }
       const LogView& view = loader.GetCurrentView();
       result.set_term(GetCurrentTerm(loader.binding().value).term());
       result.set_position(view.checkpoint->position() + view.segments.size());
@@ -259,13 +290,7 @@ class Tracer {
           result.add_log_ids(term.log_id());
         }
       }
-    };
-    const auto end_range = [&](const std::string& last_name) {
-      record_state();
-      pb::FsckCheckpoint::Namespace::NameRange& range = *result.add_earlier_ranges();
-      range.set_last_name(last_name);
-      range.set_term(result.term());
-      range.set_position(result.position());
+      return group.SelectTable(result.name());
     };
     const auto add_parts = [&](std::vector<PartPointer> parts) {
       for (PartPointer& part : parts) {
@@ -280,10 +305,8 @@ class Tracer {
       }
       return counts_.Flush();
     };
-    DEED_CO_RETURN_IF_ERROR(
-        co_await ScanShardParts(context_, loader, /*includes_dropped=*/true, add_parts, end_range));
-    record_state();
-    co_return Status();
+    co_return co_await ScanShardParts(context_, loader, /*includes_dropped=*/true, add_parts,
+                                      select_table);
   }
 
   void RecordNamespace(const pb::FsckCheckpoint::Namespace& result) {

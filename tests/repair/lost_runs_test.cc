@@ -126,5 +126,32 @@ TEST_F(LostRunsTest, CheckContinuesAfterACompactionHasDeletedItsRuns) {
   EXPECT_THAT(report.remaining_problems, IsEmpty());
 }
 
+// The references of stored parts move without a record, and the shards resolve a split separately.
+TEST(SplitRunsTest, CheckCountsEachPartOnceWheneverTheNodesCrashDuringASplit) {
+  for (int write_count = 0; write_count < 30; ++write_count) {
+    SCOPED_TRACE(write_count);
+    RepairCluster pool;
+    pool.GetConfig().options.max_shard_count = 2;
+    pool.GetConfig().options.split_load = 10;
+    pool.GetConfig().tuning.leader.catalog.flush_bytes = 4096;
+    sim::SimNode& first = pool.cluster.StartNode("first");
+    sim::SimNode& second = pool.cluster.StartNode("second");
+    const BackgroundLoad load(first, "table");
+    const auto is_splitting = [&] {
+      const ShardLeaderPointer root = first.core().components().own_log.Find(ShardId("table"));
+      return root != nullptr && root->control().IsResharding();
+    };
+    ASSERT_TRUE(pool.cluster.scheduler().RunUntil(is_splitting, 1min));
+    int count = 0;
+    pool.cluster.server().SetObserver([&](const AppliedChange& /*change*/) { ++count; });
+    ASSERT_TRUE(pool.cluster.scheduler().RunUntil([&] { return count >= write_count; }, 1min));
+    pool.cluster.server().SetObserver(nullptr);
+    pool.cluster.CrashNode(first);
+    pool.cluster.CrashNode(second);
+    pool.RunFor(1s);
+    EXPECT_THAT(pool.FindProblems(), IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace deed
