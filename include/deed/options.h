@@ -105,6 +105,9 @@ struct NodeOptions {
   // Bound on the cache of verified file blocks, which also uses only the part of
   // `buffer_limit_bytes` that requests leave free. Zero disables it.
   uint64_t cache_limit_bytes = uint64_t{256} << 20;
+  // Bound on the memory for the parts of the namespaces that the node leads or reads from the
+  // store: the recent ones, and a cache of the others (docs/catalog.md). At least 16 KiB.
+  uint64_t catalog_limit_bytes = uint64_t{256} << 20;
   // If true, a server with a zonal log keeps serving its namespaces through the standard bucket
   // while two zonal buckets are unreachable. It is off because a process that is restored from a
   // memory snapshot, or cloned, can then lose commits. Turn it on only where no process is ever

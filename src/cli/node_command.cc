@@ -58,6 +58,7 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
   node.zone = arguments.zone;
   node.buffer_limit_bytes = arguments.settings.buffer_limit_bytes;
   node.cache_limit_bytes = arguments.settings.cache_limit_bytes;
+  node.catalog_limit_bytes = arguments.settings.catalog_limit_bytes;
   node.max_shard_count = arguments.settings.max_shard_count;
   node.split_load = arguments.settings.split_load;
   node.join_delay = arguments.settings.join_delay;

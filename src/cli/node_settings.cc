@@ -35,6 +35,8 @@ void NodeSettings::AddOptions(CLI::App& command) {
                      "Bound on the memory of all requests"),
       AddBytesOption(command, "--cache-limit", cache_limit_bytes,
                      "Bound on the block cache, within the free part of --buffer-limit"),
+      AddBytesOption(command, "--catalog-limit", catalog_limit_bytes,
+                     "Bound on the memory for the manifests of namespaces"),
       command
           .add_option("--max-shards", max_shard_count,
                       "Most shards into which the node splits a busy namespace")

@@ -21,6 +21,7 @@ struct NodeSettings {
   CollectorOptions collector;
   uint64_t buffer_limit_bytes = NodeOptions().buffer_limit_bytes;
   uint64_t cache_limit_bytes = NodeOptions().cache_limit_bytes;
+  uint64_t catalog_limit_bytes = NodeOptions().catalog_limit_bytes;
   IoOptions io;
   uint32_t max_shard_count = NodeOptions().max_shard_count;
   uint32_t split_load = NodeOptions().split_load;

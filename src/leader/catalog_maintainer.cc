@@ -211,6 +211,9 @@ Task<Status> CatalogMaintainer::FlushShards(SessionPointer session,
       shard->catalog_work().is_flushing = false;
     }
   };
+  // On a slow link, the runs would otherwise delay the segments with the same parts.
+  DEED_CO_RETURN_IF_ERROR(co_await session->writer().WaitUntilEffective(
+      session->writer().GetAppendedPosition(), kNoDeadline));
   auto build = [jobs, options = tuning_.runs] {
     std::vector<BuiltCatalogRun> runs;
     CatalogRunBuilder builder(options);

@@ -24,12 +24,12 @@ struct ReceiptTuning {
 // See journal/catalog-runs.md.
 struct CatalogTuning {
   // A shard is flushed once its resident parts take this much memory, and the largest shards once
-  // those of the whole log take `max_resident_bytes`. Flushing bounds a leader's memory. It is off
-  // until erasure, fsck and repair work on runs.
-  size_t flush_bytes = SIZE_MAX;
+  // those of the whole log take `max_resident_bytes`. NodeOptions::catalog_limit_bytes lowers these
+  // two and `cache_bytes`.
+  size_t flush_bytes = size_t{4} << 20;
   size_t max_resident_bytes = SIZE_MAX;
   size_t max_flush_bytes = size_t{32} << 20;  // More are flushed in steps.
-  size_t cache_bytes = size_t{192} << 20;
+  size_t cache_bytes = SIZE_MAX;
   CatalogRunOptions runs;
   CompactionOptions compaction;
 };

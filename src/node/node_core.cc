@@ -105,6 +105,11 @@ Task<Result<ResolvedParts>> ResolveAtRevision(NodeComponents& node, ResolveReque
 }
 
 NodeTuning ApplyOptionsToTuning(const NodeOptions& options, NodeTuning tuning) {
+  CatalogTuning& catalog = tuning.leader.catalog;
+  catalog.flush_bytes = std::min<size_t>(catalog.flush_bytes, options.catalog_limit_bytes / 8);
+  catalog.max_resident_bytes =
+      std::min<size_t>(catalog.max_resident_bytes, options.catalog_limit_bytes / 4);
+  catalog.cache_bytes = std::min<size_t>(catalog.cache_bytes, options.catalog_limit_bytes / 4 * 3);
   tuning.leader.log.allows_zonal_fallback = options.allows_zonal_fallback;
   tuning.placement.max_state_bytes = options.buffer_limit_bytes / 2;
   return tuning;

@@ -13,7 +13,7 @@ NUMERIC_OPTIONS = {
     "fsck": "--max-objects-per-pass",
     "cluster up": "--nodes --emulator-threads",
     "node": "--gc-interval --gc-retention --pack-threshold --chunk-size --receipt-retention "
-    "--gc-erasure-period --gc-undo-period --cache-limit "
+    "--gc-erasure-period --gc-undo-period --cache-limit --catalog-limit "
     "--member-shards --buffer-limit --shutdown-delay --http-threads --s3-upload-expiry",
 }
 
