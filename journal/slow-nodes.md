@@ -11,7 +11,7 @@ The node judges itself. Its real work raises the suspicion, and its peers are th
 
 - **Store path or link.** After a request has waited 500 ms, the node and three peers write and read a test object at the same instant.
   Gossiped latencies would not do: they are seconds old at the start of a brownout, and an idle peer has none.
-- **CPU.** Late timers show saturation. If the node then completes no more work than before, it has become slow, and is degraded.
+- **CPU.** Late timers show saturation. If a fixed computation of 25 us then takes four times its best duration, or the thread gets 15% of a core, the node is degraded.
   Otherwise it is only busy, and sheds all but its busiest table. So a table that would overload any leader does not tour the fleet.
 - A release through a path that is 30 times slower takes seconds. Such a node asks its successors to seal its log instead.
 
@@ -32,6 +32,20 @@ The node judges itself. Its real work raises the suspicion, and its peers are th
 - With one test write, 3 of 20 runs of a brownout at five times the latency, followed by outages, sealed a log. The node now sends three, and the first counts.
 - With writes only, lost read replies made the busiest node look like an outlier. The test now reads too.
 
+## False degradations and relapses
+
+Until 0.4.0, a saturated node that completed no more operations than before counted as slow. That rate omits the work of a takeover, so each successor passed its tables on.
+
+| Change | Result |
+|---|---|
+| The fixed computation replaces the usual rate. It also decides after three samples. | `limited_links_slow_cpu`, seeds 1 to 5: from 478 to 861 ms to 323 to 433, together with the evacuation to writers. Background packs then gave 283 to 308. |
+| A degraded node runs it 800 times before it recovers, which also shows a small share of a core. | No relapse in `slow_cpu_after_degradation`. |
+| A takeover, throttling and a failure of the witnesses explain slow store requests, until their backlog has left the link. | `store_outage_on_limited_links` degrades no node in seeds 1 to 15, instead of one. Seed 2 still seals one log, for a reason that was not examined. |
+| The log must have stalled for 1.5 times the test's timeout. | `BrownoutAndOutagesSealNobody`, after a reshuffle: from 2 failed seeds of 20 to 1. |
+| Both of two witnesses must have answered. | None. |
+
+The capacity now falls only after 2 s of congestion, so that a node that lags at its start still accepts its tables. That change was not measured alone.
+
 ## What remains
 
-A node that is slow in CPU from its start has no usual rate to compare with. It sheds tables, but does not report itself degraded.
+A core that is slow from the start of its node has no better duration to compare with. The node sheds tables, but does not report itself degraded.

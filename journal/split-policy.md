@@ -74,3 +74,16 @@ The last row gained most from [a separate fix](bugs/flood_degrades_each_leader.m
 - A capacity that is too low is never raised. Trying fewer shards from time to time would find that, but overload a table that needs them.
 - If every transaction starts with the same name, the first shard may see none of them. It then joins only after `join-delay`.
 - The split policy does not know whether the other nodes have room.
+
+## A step to 40,000 parts a second
+
+`target_many_writers --warmup 14 --aligned-id-fraction 1`, seed 1; the first row has a warm-up of 16 s. Its target is a p99 of 500 ms.
+
+| Variant | Shards | Rate | Publish p50 / p99 | Cause |
+|---|---|---|---|---|
+| Names are hashed | 100 | 90% | 572 / timeouts | Each merge crosses 11 shards. Its locks outlast `inquiry_delay`, and up to 9,700 inquiries a second slow the homes further. |
+| Inquiries start after 3 s | 100 | 98% | 167 / 1,019 | The merges still fill the threads. |
+| The partition is the shard key | 13 | 91% | 135 / timeouts | It has 101 / 188 before the step, and is not split again. Probably a shard with many keys saturates, and only the first shard can start a split. |
+
+The scenarios `default_table*` and `default_split*` repeat those with a fixed `--split-load` under the default policy. `default_split_killed_during_split` misses its
+5 s: the kill aborts a split that the flood has already delayed by 3 s, the next one ends after 10 s, and the backlog after 15 s.

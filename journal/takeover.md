@@ -71,3 +71,14 @@ A first version sealed a log whose release was in the view, but not yet in the s
 An idle leader reads its head only every 2 s, to stay below one request a second. If it is cut off from
 a peer that wants its namespace, it can be sealed before it sees the request. Its next write then pays for
 a new log and a takeover.
+
+## Where the time goes in 0.5.0
+
+A trace of `killed_leader`, seed 1, before the walk used the acknowledged position: 390 ms for the first walk, 95 to see the log stand still, 295 to seal it, 50 to bind, and 100 for the marker.
+In 229 moves, the binding took 65 ms at the median and the marker 97, although both are one PUT. The marker waits for the slowest of three writes, two of them the unhedged check of S99.
+That explains about 30 of the 150 ms that failovers lost with S98 and S99. The rest was not isolated.
+
+With the faster walk, the last first commit takes 0.97 to 1.0 s after a kill, and 1.48 to 1.57 s after a pause (seeds 1 to 3). Nine real processes took 1.49 and 1.72 s,
+in one run at a load average of about 35.
+
+The other shards of a split table keep 0.88 to 1.11 times their p99 if ids are aligned. With plain ids it is 3.6 to 5 times, because a publish also waits for the shard of its id (S48).

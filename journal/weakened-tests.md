@@ -161,3 +161,5 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `PauseStopsTheRepackOfUnconfirmedObjects` and the script `paused_collector_repacks_unconfirmed_objects` are deleted | Replaced | That repack is gone. `PauseStopsTheRepackOfARequest` tests the pause, and that the repack follows its end. |
 | The mutant `erasure_ignores_pending_entries` is deleted | Replaced | Six mutants cover the new rules. |
 | `CatalogRunTest` does not unload its table | Equal | A table with runs could not be unloaded before, and unloaded shards are not joined. |
+| `TellsSlowFromBusyAndIgnoresOnePause` varies the duration of fixed work instead of the rate of operations | Follows the design | An unchanged rate on a fast core was the false degradation of a successor, and must now count as busy. |
+| `BusyLogsMergeAndReadersLearnTheRoutesByGossip` expects no merge until 1 s before `min_uncongested_duration`, instead of 5 s | As strict | That duration is now 5 s. |
