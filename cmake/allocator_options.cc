@@ -1,6 +1,10 @@
 // Part of every program that links mimalloc.
 #include <mimalloc.h>
 
+#include <algorithm>
+#include <cstdint>
+#include <cstring>
+
 namespace deed {
 namespace {
 
@@ -15,3 +19,21 @@ constexpr int kDecommitDelayMs = 1000;
 
 }  // namespace
 }  // namespace deed
+
+// mimalloc reuses a block long after it was freed, so each allocation would miss the CPU's caches.
+// A new block still starts with the address of the next free one, which is prefetched here. Any
+// other content is harmless, because a prefetch never faults. See journal/io-threads.md.
+// NOLINTNEXTLINE(misc-new-delete-overloads, cert-dcl54-cpp): mimalloc defines operator delete.
+void* operator new(size_t size) {
+  constexpr size_t kCacheLineBytes = 64;
+  constexpr size_t kMaxPrefetchedBytes = 512;
+  void* block = mi_new(std::max(size, sizeof(uintptr_t)));
+  uintptr_t next_block = 0;
+  std::memcpy(&next_block, block, sizeof(next_block));
+  for (size_t offset = 0; next_block != 0 && offset < std::min(size, kMaxPrefetchedBytes);
+       offset += kCacheLineBytes) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    __builtin_prefetch(reinterpret_cast<const void*>(next_block + offset), /*rw=*/1);
+  }
+  return block;
+}

@@ -31,11 +31,15 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def publish_file(connection: http.client.HTTPConnection, path: str, content: bytearray) -> None:
+def publish_file(
+    connection: http.client.HTTPConnection, path: str, headers: dict[str, str], content: bytearray
+) -> None:
     entry = tarfile.TarInfo("data")
     entry.size = len(content)
     pieces = (entry.tobuf(), content, bytes(2 * tarfile.BLOCKSIZE))
-    connection.request("PUT", path, headers={"Content-Length": str(sum(map(len, pieces)))})
+    connection.request(
+        "PUT", path, headers=headers | {"Content-Length": str(sum(map(len, pieces)))}
+    )
     for piece in pieces:
         connection.sock.sendall(piece)
     response = connection.getresponse()
@@ -44,8 +48,10 @@ def publish_file(connection: http.client.HTTPConnection, path: str, content: byt
         raise RuntimeError(f"the publish of {path} failed with {response.status}: {body!r}")
 
 
-def read_file(connection: http.client.HTTPConnection, path: str, output: bytearray) -> None:
-    connection.request("GET", f"{path}/files/data")
+def read_file(
+    connection: http.client.HTTPConnection, path: str, headers: dict[str, str], output: bytearray
+) -> None:
+    connection.request("GET", f"{path}/files/data", headers=headers)
     response = connection.getresponse()
     if response.status != http.HTTPStatus.OK or response.readinto(output) != len(output):
         raise RuntimeError(f"the read of {path} is incomplete, with status {response.status}")
@@ -59,6 +65,7 @@ def main() -> None:
         deed_path = (options.node_bin_directory or options.bin_directory) / "deed"
         cluster.start_nodes(1, [deed_path, "node", *options.node_arguments])
         (node,), address = cluster.processes["node"], cluster.node_urls[0].removeprefix("http://")
+        headers = {"Authorization": "Bearer " + cluster.access.get_environment()["DEED_TOKEN"]}
         with contextlib.closing(http.client.HTTPConnection(address)) as connection:
             for run in range(options.runs):
                 for offset in range(0, len(content), MIB):  # Prevents deduplication.
@@ -66,7 +73,7 @@ def main() -> None:
                 figures = {}
                 for transfer, buffer in ((publish_file, content), (read_file, output)):
                     start_time, start_cpu_ns = time.monotonic(), get_cpu_time_ns(node)
-                    transfer(connection, f"/v1/namespaces/table/parts/{run}", buffer)
+                    transfer(connection, f"/v1/namespaces/table/parts/{run}", headers, buffer)
                     figures[transfer.__name__] = {
                         "gb_per_second": round(
                             len(buffer) / 1e9 / (time.monotonic() - start_time), 2

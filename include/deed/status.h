@@ -71,7 +71,8 @@ class [[nodiscard]] Status {
 template <typename T>
 class [[nodiscard]] Result {
  public:
-  Result(T value) : state_(std::move(value)) {}       // NOLINT(google-explicit-constructor)
+  Result(const T& value) : state_(value) {}           // NOLINT(google-explicit-constructor)
+  Result(T&& value) : state_(std::move(value)) {}     // NOLINT(google-explicit-constructor)
   Result(Status error) : state_(std::move(error)) {}  // NOLINT(google-explicit-constructor)
 
   bool ok() const { return std::holds_alternative<T>(state_); }

@@ -16,8 +16,8 @@
 namespace deed {
 namespace {
 
-// S3 closes an idle connection after about 20 s. Closing first avoids a race with the next request.
-constexpr Duration kMaxIdleTime = 15s;
+// S3 closes an idle connection after about 5 s. Closing first avoids a race with the next request.
+constexpr Duration kMaxIdleTime = 4s;
 // An abandoned request that only awaits its response costs nothing, unlike one that transfers
 // bytes.
 constexpr Duration kMaxAbandonedWaitTime = 10s;

@@ -22,6 +22,7 @@ namespace deed {
 namespace {
 
 constexpr Duration kLoadInterval = 40ms;
+constexpr Duration kMinUnsortedTimeout = 900ms;
 constexpr size_t kIoJobsPerThread = 16;
 
 bool HasSeveralCores() {
@@ -62,6 +63,14 @@ struct EventLoop::State {
 
   Poller poller;
   TimePoint wakeup_time = kNoDeadline;
+  TimePoint iteration_start_time;
+  boost::intrusive::list<
+      Waiter,
+      boost::intrusive::member_hook<Waiter, decltype(Waiter::unsorted_timer_hook),
+                                    &Waiter::unsorted_timer_hook>,
+      VariableTimeSize>
+      unsorted_timers;
+  TimePoint sort_time = kNoDeadline;  // No unsorted timer has an earlier deadline.
   bool is_stopped = false;
   IoOptions io_options;
   TimePoint measurement_time;
@@ -126,6 +135,22 @@ void EventLoop::FillRandom(std::span<uint8_t> output) {
 
 uint64_t EventLoop::GenerateBelow(uint64_t bound) { return state_->generator() % bound; }
 
+// Nearly every long timer is a timeout that is cancelled. It enters the tree, whose nodes are in
+// the cold frames of other Tasks, only when the first such timer may be due.
+void EventLoop::StartTimer(Waiter& waiter) {
+  if (waiter.deadline < state_->iteration_start_time + kMinUnsortedTimeout) {
+    Runtime::StartTimer(waiter);
+    return;
+  }
+  state_->unsorted_timers.push_back(waiter);
+  state_->sort_time = std::min(state_->sort_time, waiter.deadline);
+}
+
+void EventLoop::SortTimers() {
+  state_->sort_time = kNoDeadline;
+  state_->unsorted_timers.clear_and_dispose([this](Waiter* timer) { Runtime::StartTimer(*timer); });
+}
+
 void EventLoop::Offload(std::move_only_function<void()> work,
                         std::move_only_function<void()> on_done) {
   OffloadTo(WorkerKind::kCompute, std::move(work), std::move(on_done));
@@ -184,11 +209,15 @@ Poller& EventLoop::GetPoller() { return state_->poller; }
 
 void EventLoop::Run() {
   for (TimePoint now = GetTime(); !state_->is_stopped;) {
-    const TimePoint wakeup_time = state_->wakeup_time;
+    const TimePoint wakeup_time = std::min(state_->wakeup_time, state_->sort_time);
     WaitForEvents(std::max(wakeup_time, now) - now);
     const TimePoint start_time = GetTime();
     if (now < wakeup_time && wakeup_time <= start_time) {
       RecordStage<"loop.wakeup_delay">(start_time - wakeup_time);
+    }
+    state_->iteration_start_time = start_time;
+    if (state_->sort_time <= start_time) {
+      SortTimers();
     }
     MeasureLoad(start_time);
     RunPostedFunctions();

@@ -54,6 +54,7 @@ class EventLoop final : public Runtime {
   // Thread-safe. It keeps no state that a forked or restored copy of the process could repeat.
   void FillRandom(std::span<uint8_t> output) override;
   uint64_t GenerateBelow(uint64_t bound) override;
+  void StartTimer(Waiter& waiter) override;
   void Offload(std::move_only_function<void()> work,
                std::move_only_function<void()> on_done) override;
 
@@ -139,6 +140,7 @@ class EventLoop final : public Runtime {
   void WaitForEvents(Duration timeout);
   void RunPostedFunctions();
   void FlushIoJobs();
+  void SortTimers();
   void MeasureLoad(TimePoint now);
   void RequestWakeup(TimePoint time) override;
 

@@ -39,8 +39,10 @@ struct Waiter : boost::intrusive::list_base_hook<AutoUnlink>,
   void Unlink() {
     list_base_hook::unlink();
     set_base_hook::unlink();
+    unsorted_timer_hook.unlink();
   }
 
+  boost::intrusive::list_member_hook<AutoUnlink> unsorted_timer_hook;  // For EventLoop::StartTimer.
   std::coroutine_handle<> coroutine;
   Runtime* runtime = nullptr;
   TimePoint deadline = kNoDeadline;

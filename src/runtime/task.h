@@ -21,7 +21,9 @@ namespace internal {
 
 template <typename T>
 struct TaskResult {
-  void return_value(T result) { value.emplace(std::move(result)); }
+  // A parameter by value would add a copy of T to the frame for each co_return.
+  void return_value(T&& result) { value.emplace(std::move(result)); }
+  void return_value(const T& result) { value.emplace(result); }
   T Take() { return std::move(*value); }  // NOLINT(bugprone-unchecked-optional-access)
 
   std::optional<T> value;

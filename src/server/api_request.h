@@ -115,9 +115,10 @@ struct ApiRequest {
   Task<Status> RespondWithEntries(std::shared_ptr<T> value, size_t entry_count,
                                   HttpHeaders headers = {}, int status = 200) {
     constexpr size_t kMaxLoopEntryCount = 100;
-    std::string text = co_await RunOnWorkerIf(
-        entry_count > kMaxLoopEntryCount, GetLoop(),
-        [entries = std::move(value)] { return FormatJson(EncodeResult(*entries)); });
+    auto encode = [entries = std::move(value)] { return FormatJson(EncodeResult(*entries)); };
+    std::string text =
+        co_await (entry_count > kMaxLoopEntryCount ? RunOnWorker(GetLoop(), std::move(encode))
+                                                   : GetLoop().RunIoStep(std::move(encode)));
     memory.SetSize(text.size());
     co_return co_await RespondWithJsonText(std::move(text), status, std::move(headers));
   }

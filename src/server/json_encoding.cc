@@ -11,15 +11,23 @@
 namespace deed {
 namespace {
 
+// An object copies all of its values whenever it grows.
+Json CreateObject(size_t max_field_count) {
+  Json json = Json::object();
+  json.get_ref<Json::object_t&>().reserve(max_field_count);
+  return json;
+}
+
 Json EncodePartInfo(const PartInfo& info) {
-  Json json = {{"name", info.name},
-               {"version", info.version},
-               {"owner", info.owner},
-               {"operation_id", info.operation_id.ToString()},
-               {"manifest_id", info.manifest_id},
-               {"size", info.size},
-               {"commit_time_ms", info.commit_time_ms},
-               {"sequence", info.sequence}};
+  Json json = CreateObject(12);
+  json["name"] = info.name;
+  json["version"] = info.version;
+  json["owner"] = info.owner;
+  json["operation_id"] = info.operation_id.ToString();
+  json["manifest_id"] = info.manifest_id;
+  json["size"] = info.size;
+  json["commit_time_ms"] = info.commit_time_ms;
+  json["sequence"] = info.sequence;
   if (info.ttl_ms != 0) {
     json["ttl_ms"] = info.ttl_ms;
   }
@@ -84,14 +92,14 @@ Json EncodeChanges(const std::vector<MemberStatus>& members) {
 }  // namespace
 
 Json EncodeResult(const Outcome& outcome) {
-  Json json;
+  Json json = CreateObject(8);
   json["outcome"] = GetOutcomeName(outcome.kind);
   json["operation_id"] = outcome.operation_id.ToString();
   json["namespace"] = outcome.home_namespace;
   if (outcome.kind == OutcomeKind::kCommitted) {
     Json& parts = json["parts"] = Json::array();
     for (const BoundName& bound : outcome.parts) {
-      Json& part = parts.emplace_back();
+      Json& part = parts.emplace_back(CreateObject(4));
       part["namespace"] = bound.namespace_name;
       part["name"] = bound.name;
       part["version"] = bound.version;
@@ -106,7 +114,7 @@ Json EncodeResult(const Outcome& outcome) {
     json["mutation_index"] = *outcome.mutation_index;
   }
   if (outcome.evidence) {
-    Json& evidence = json["evidence"];
+    Json& evidence = json["evidence"] = CreateObject(2);
     evidence["segment_key"] = outcome.evidence->segment_key;
     evidence["attempt_id"] = outcome.evidence->attempt_id;
   }
@@ -143,7 +151,7 @@ Json EncodeResult(const Part& part) {
   }
   Json& files = json["files"] = Json::array();
   for (const FileInfo& info : part.files) {
-    Json& file = files.emplace_back();
+    Json& file = files.emplace_back(CreateObject(2));
     file["path"] = info.path;
     file["size"] = info.size;
   }

@@ -74,6 +74,7 @@ struct ListRequest {
   std::string start_after;
   std::string continuation_token;  // From the previous page; empty for the first.
   bool returns_tokens = false;
+  std::shared_ptr<TransferProgress> progress = nullptr;  // As in PutRequest.
 };
 
 struct ListedObject {

@@ -117,7 +117,8 @@ class S3Store final : public ObjectStore {
     const std::string query = BuildListQuery(config_.key_prefix, request);
     S3Request list{.operation = S3Operation::kListObjects,
                    .subject = request.prefix,
-                   .head = {.method = "GET", .target = BuildBucketTarget(query)}};
+                   .head = {.method = "GET", .target = BuildBucketTarget(query)},
+                   .progress = request.progress};
     co_return co_await Execute(std::move(list), deadline, [&](const HttpResponse& response) {
       return ParseListResponse(config_.key_prefix, request, response);
     });
