@@ -19,6 +19,9 @@ using State = BodyDecoder::State;
 constexpr size_t kMaxLoopStepBytes = size_t{256} << 10;
 constexpr size_t kMaxWorkerStepBytes = size_t{8} << 20;
 constexpr size_t kPieceBytes = size_t{512} << 10;
+// Each piece waits for several wake-ups of threads, which would limit the rate of a long body.
+constexpr size_t kLongBodyPieceBytes = size_t{2} << 20;
+constexpr uint64_t kMinLongBodyBytes = uint64_t{128} << 20;
 
 class BodyStager {
  public:
@@ -45,7 +48,7 @@ class BodyStager {
     State state = State::kRunnable;
     if (!decoder_->is_input_complete()) {
       // Besides the look-ahead: the piece in the decoder, the next one, and the one in transit.
-      const uint64_t size = decoder_->GetLookAheadBytes() + 3 * kPieceBytes + source_.buffer_bytes;
+      const uint64_t size = decoder_->GetLookAheadBytes() + 3 * piece_bytes_ + source_.buffer_bytes;
       DEED_CO_RETURN_IF_ERROR(co_await input_memory_.Resize(
           service_.runtime(), MemoryClass::kUploadInput, size, GetDeadline()));
     } else if (decoder_->GetInputSize() <= kMaxLoopStepBytes) {
@@ -76,7 +79,7 @@ class BodyStager {
   Task<Result<State>> DecodeAndReceive() {
     const bool has_input_space =
         !decoder_->is_input_complete() &&
-        decoder_->GetInputSize() < decoder_->GetLookAheadBytes() + kPieceBytes;
+        decoder_->GetInputSize() < decoder_->GetLookAheadBytes() + piece_bytes_;
     TaskScope scope(service_.runtime());
     const Future<Result<State>> state = SpawnFuture(
         scope, RunOnWorker(service_.runtime(),
@@ -84,16 +87,18 @@ class BodyStager {
     if (!has_input_space) {
       co_return co_await state.Take();
     }
-    Result<Cord> piece = co_await source_.read_piece(kPieceBytes);
+    Result<Cord> piece = co_await source_.read_piece(piece_bytes_);
     co_await state.Wait();
     DEED_CO_RETURN_IF_ERROR(state.Get().status());
-    DEED_CO_RETURN_IF_ERROR(AddInput(std::move(piece), kPieceBytes));
+    DEED_CO_RETURN_IF_ERROR(AddInput(std::move(piece), piece_bytes_));
     co_return state.Get();
   }
 
   NodeService& service_;
   const BodySource& source_;
   std::chrono::milliseconds timeout_;
+  size_t piece_bytes_ =
+      source_.size.value_or(0) >= kMinLongBodyBytes ? kLongBodyPieceBytes : kPieceBytes;
   MemoryReservation input_memory_;
   std::shared_ptr<BodyDecoder> decoder_;  // A worker keeps it after a cancellation.
 };

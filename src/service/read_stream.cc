@@ -93,7 +93,10 @@ void ReadStream::ReadAhead() {
          reads_.size() < link_batch_count_ && window_.HasCapacity(reads_.size())) {
     ReadPlan remaining_plan = plan_;
     ReadResult next{.batch = remaining_plan.TakeBatch(), .memory = MemoryReservation(account_)};
-    if (!next.memory.TryResize(MemoryClass::kReadAhead, next.batch.size)) {
+    // The first batch of a speculative read must not overtake the reads that wait for memory.
+    const bool is_admitted =
+        !is_first_ || !reads_.empty() || next.memory.TryResize(MemoryClass::kRead, next.batch.size);
+    if (!is_admitted || !next.memory.TryResize(MemoryClass::kReadAhead, next.batch.size)) {
       return;
     }
     StartRead(remaining_plan, std::move(next));
