@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 from _deployment import GATEWAY_CREDENTIALS, STORE_CREDENTIALS, send_s3_request
+from permitted_errors import INFINITY, PermittedErrors
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 ZONAL_BUCKETS = [f"deed--az{number}--x-s3" for number in (1, 2, 3)]
@@ -57,6 +58,9 @@ class Cluster:
             "DEED_S3_ALLOW_SHORT_RETENTION": "true",
         }
         self.older_indexes = set(range(options.nodes) if options.older_bin_directory else ())
+        self.older_nodes_end_time = INFINITY if self.older_indexes else 0
+        self.upgrade_start_time = self.upgrade_end_time = INFINITY
+        self.permitted_errors = PermittedErrors(self)
         self.select_programs(options.older_bin_directory or options.bin_directory)
 
     def get_access_key(self, client_name):
@@ -133,6 +137,7 @@ class Cluster:
         return [self.directory / "deed", *arguments, *pool_options]
 
     def set_clock_offset(self, index, offset_s):
+        self.permitted_errors.record_clock_offset(index, offset_s)
         (self.directory / f"clock{index}.new").write_text(f"{offset_s:+}\n")
         (self.directory / f"clock{index}.new").rename(self.directory / f"clock{index}")
 

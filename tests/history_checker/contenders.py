@@ -8,6 +8,7 @@ import random
 from api_client import (
     get_path,
 )
+from min_revision_reads import start_reads_after_commit
 from operations import commit_mutations
 
 
@@ -79,6 +80,7 @@ async def run_contender(recorder, node):
                         for part in outcome["parts"]
                     ],
                 )
+                start_reads_after_commit(recorder, record, [f"c/{random.randrange(8)}"], "c/")
             elif outcome["mutation_index"] is not None:
                 mutation = mutations[outcome["mutation_index"]]
                 is_target = outcome["reason"] == "already_exists" and "to_name" in mutation

@@ -15,7 +15,7 @@ import urllib.request
 from _log import LogDeployment
 from cluster import API_PORT, ENDPOINT, FIRST_GROUP_ID, PEER_PORT, STORE_PORT, ZONAL_BUCKETS
 from network_cluster import run_script
-from store_damage import remove_object, send_store_request
+from store_damage import select_object, send_store_request
 
 BROWNOUT_FAULTS = (
     *("drop_reply", "reset_after_apply", "error_after_apply", "error_before_apply", "late_apply"),
@@ -302,11 +302,15 @@ class FaultSchedule:
         if not log_id or index in self.cluster.busy_indexes:
             return
         with self.reserve_nodes([index]):
-            objects = await asyncio.to_thread(remove_object, log_id)
-            self.events += [(round(time.time(), 3), "removed", index, key) for key in objects]
+            objects = await asyncio.to_thread(select_object, log_id)
+            for key in objects:
+                self.events.append((round(time.time(), 3), "removed", index, key))
+                self.cluster.permitted_errors.record_removal(key)
+                await asyncio.to_thread(send_store_request, "DELETE", key)
             await self.cluster.restart_node(index, signal.SIGKILL, duration_s)
             for key, content in objects.items():
                 await asyncio.to_thread(send_store_request, "PUT", key, content)
+                self.cluster.permitted_errors.record_restoration(key)
 
     async def inject_zonal_bucket(self, index, duration_s):
         rules = []

@@ -58,8 +58,9 @@ class ObjectOwner:
                 random.choice([random.uniform(0.002, 0.04), 4, 4, 4, 4, 4]),
             )
             tries.append(reply.get_summary())
-            if reply.status == 400 and recorder.cluster.is_fenced(reply.node):
-                continue  # It cannot parse a continuation token of this release.
+            token = (query or {}).get("continuation-token")
+            if recorder.cluster.permitted_errors.is_newer_token_rejected(token, reply):
+                continue
             if 0 < reply.status < 500:
                 answers.add(
                     (
@@ -251,6 +252,7 @@ class ObjectOwner:
             if not (tokens := find_elements(reply, "NextContinuationToken")):
                 break
             query["continuation-token"] = tokens[0]
+            self.recorder.cluster.permitted_errors.record_continuation_token(reply.node, tokens[0])
             await random.choice([self.put_object, self.delete_objects])()
         if (
             found != expected

@@ -7,6 +7,7 @@ from api_client import (
     get_size,
 )
 from catalog_model import apply_mutations
+from min_revision_reads import start_reads_after_commit
 from operations import commit_mutations
 from recorder import UnsettledError, get_versions
 
@@ -201,6 +202,13 @@ class ModeledWriter:
             },
         )
         self.checkpoints = self.checkpoints[-30:] + [(record, old_state, mutations)]
+        recent_names = [
+            name
+            for earlier_record, _, _ in self.checkpoints[-3:-1]
+            for namespace, name, _ in earlier_record["added"][:2] + earlier_record["removed"][:2]
+            if namespace == record["home"]
+        ]
+        start_reads_after_commit(self.recorder, record, recent_names, self.prefix)
         return record
 
     async def commit_random_transaction(self):

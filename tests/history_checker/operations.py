@@ -146,15 +146,17 @@ class Operation(Transaction):
     def check_final_outcome(self, kind, reply):
         record, evidence = self.record, reply.json.get("evidence")
         outcome = {name: reply.json.get(name) for name in OUTCOME_FIELDS}
-        if (
-            self.options.older_bin_directory
-            and not self.is_aligned
-            and outcome["reason"] == "aborted"
-        ):
-            outcome["namespace"] = ""  # Releases before 0.5 name the namespace of the abort.
+        cluster = self.recorder.cluster
+        if record["start"] < cluster.older_nodes_end_time:
+            # Releases before 0.5 name the namespace of an abort, and return no sequence.
+            if not self.is_aligned and outcome["reason"] == "aborted":
+                outcome["namespace"] = ""
+            for part in outcome["parts"] or []:
+                part.pop("sequence", None)
         self.recorder.counts[f"final by {kind}"] += 1
         if record["outcome"] is None:
             record.update(outcome=outcome, end=reply.end, evidence=evidence)
+            record["revision"] = reply.json.get("revision")
         elif outcome != record["outcome"] and evidence and record["evidence"]:
             self.report_violation("OUT2", f"{kind} returned another outcome", reply)
         has_no_home = not self.is_aligned and (
@@ -162,6 +164,9 @@ class Operation(Transaction):
         )
         if outcome["namespace"] != ("" if has_no_home else record["home"]):
             self.report_violation("OUT2", f"{kind} returned a wrong home", reply)
+        is_fenced = cluster.is_fenced(reply.node) and record["start"] > cluster.upgrade_end_time
+        if is_fenced and outcome["outcome"] == "committed":
+            self.report_violation("UPG3", "an older node committed after the upgrade", reply)
         if outcome["reason"] == "aborted" and not self.abort_count:
             self.report_violation("OUT3", "aborted without an abort", reply)
 

@@ -1,11 +1,13 @@
 """Falsifies one reply before the clients see it, to show that the checks detect it."""
 
 import json
+import re
 
 # The promises of which a run must report at least one.
 PLANTED_FAULTS = {
     "lost_part": {"RD1", "VIEW7", "FEED1", "FEED2"},
     "stale_resolve": {"RD1"},
+    "stale_min_revision": {"MIN1"},
     "false_refusal": {"OUT1", "OUT2", "RD1"},
     "wrong_byte": {"RD2"},
     "skipped_change": {"FEED2", "FEED3"},
@@ -19,7 +21,7 @@ first_resolves = {}
 
 def plant_fault(kind, method, target, reply):
     """Returns True if it has changed `reply`."""
-    if reply.status != 200:
+    if reply.status != 200 or ("min_revision" in target) != (kind == "stale_min_revision"):
         return False
     if kind == "wrong_byte" and method == "GET" and "/files/" in target:
         reply.body = bytes([reply.body[0] ^ 1]) + reply.body[1:]
@@ -44,8 +46,8 @@ def plant_fault(kind, method, target, reply):
         and body["parts"]
     ):
         body["parts"].pop()
-    elif kind == "stale_resolve" and method == "GET" and "/parts/c%2F" in target:
-        first = first_resolves.setdefault(target, (reply.end, body))
+    elif kind.startswith("stale_") and method == "GET" and re.search(r"/parts/c%2F\d\?", target):
+        first = first_resolves.setdefault(target.partition("?")[0], (reply.end, body))
         if first[1]["version"] == body["version"] or reply.start < first[0] + 3:
             return False
         body = first[1]

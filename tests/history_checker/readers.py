@@ -8,6 +8,7 @@ import time
 from api_client import (
     get_path,
 )
+from min_revision_reads import MinRevisionReader
 from operation_ids import generate_plain_id
 from recorder import get_versions
 
@@ -29,8 +30,7 @@ async def observe_earlier_time(recorder, node, namespace):
             namespace,
             "",
             get_versions(result[1]),
-            instant - 1.002,
-            instant + 0.002,
+            *recorder.get_restore_bounds(instant),
             repr(reply),
         )
 
@@ -42,7 +42,7 @@ async def run_reader(recorder, node, delay_s):
             random.choice(recorder.hot_namespaces[:1] + recorder.read_namespaces),
             random.choice([None, None, None, "c/", "o1"]),
         )
-        if random.random() < 0.1 and not recorder.options.has_clock_errors:
+        if random.random() < 0.1:
             await observe_earlier_time(recorder, node, namespace)
             continue
         if not (
@@ -68,6 +68,10 @@ async def run_reader(recorder, node, delay_s):
             (first.node, first.json["revision"]),
         )
         contended_names = [f"c/{index}" for index in range(8) if prefix != "o1"]
+        if recorder.should_use_new_call(0.5):
+            reader = MinRevisionReader(recorder, namespace, first.json["revision"], first.start)
+            newest_names = sorted(parts, key=lambda name: parts[name]["commit_time_ms"])[-4:]
+            reader.start_reads(newest_names + contended_names[:2], prefix or "")
         await recorder.check_resolves_at_revision(
             namespace,
             first.json["revision"],
@@ -185,7 +189,7 @@ async def run_command_reader(recorder):
                 listing["revision"],
             )
         elif "corrupt" in errors:
-            recorder.report_violation("error", "deed ls reported corrupt", namespace, errors)
+            recorder.check_client_error("deed ls reported corrupt", errors, start, time.time())
         records = (
             record for record in reversed(recorder.operations.values()) if record.get("evidence")
         )

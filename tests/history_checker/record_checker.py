@@ -13,7 +13,12 @@ import sys
 from pathlib import Path
 
 INFINITY = float("inf")
-PROMISE_BY_KIND = {"snapshot": "TX5", "restore_at": "VIEW7", "feed_end": "FEED1"}
+PROMISE_BY_KIND = {
+    "snapshot": "TX5",
+    "restore_at": "VIEW7",
+    "feed_end": "FEED1",
+    "min_revision": "MIN1",
+}
 
 
 class UnexplainedObservationError(Exception):
@@ -187,9 +192,12 @@ class RecordChecker:
                 candidates.difference_update(parts)
         return present
 
-    def find_instant(self, start, end, present, absent, lower_bounds):
+    def find_instant(self, observation, present, absent, lower_bounds):
         """Returns the bounds of the instant, and the operations that precede and follow it."""
+        start, end = observation["start"], observation["end"]
         applied = {self.creators[part] for part in present}
+        if observation["preceding_id"] in self.committed:
+            applied.add(observation["preceding_id"])
         unapplied = {self.removers.get(part) for part in present}
         while True:
             last_applied = max(applied, key=lower_bounds.get, default=None)
@@ -236,7 +244,7 @@ class RecordChecker:
         is_restore = observation["kind"] == "restore_at"
         lower_bounds = self.start_times if is_restore else self.earliest
         start, end, applied, unapplied = self.find_instant(
-            observation["start"], observation["end"], present, candidates - present, lower_bounds
+            observation, present, candidates - present, lower_bounds
         )
         if not is_restore:
             for key in applied:

@@ -14,6 +14,8 @@ from api_client import (
 )
 from planted_faults import plant_fault
 
+MAX_CORRECTED_CLOCK_ERROR_S = 2  # A node corrects its clock by the store's Date header (S83).
+
 
 def get_versions(entries):
     return {name: item["version"] for name, item in entries.items()}
@@ -92,6 +94,11 @@ class Recorder:
             attributes = tuple(sorted(entry.get("attributes", {}).items()))
             self.listed_attributes.add(((namespace, entry["name"], entry["version"]), attributes))
 
+    def get_restore_bounds(self, instant):
+        """Returns the period in which the state that is restored for `instant` was current."""
+        error_s = MAX_CORRECTED_CLOCK_ERROR_S if self.options.has_clock_errors else 0.002
+        return instant - 1 - error_s, instant + error_s
+
     def is_running(self):
         return time.time() < self.end_time
 
@@ -99,6 +106,11 @@ class Recorder:
         self.violations.append(
             (promise, text, time.time(), [repr(detail)[:1500] for detail in details])
         )
+
+    def check_client_error(self, text, message, start_time, end_time):
+        permitted_errors = self.cluster.permitted_errors
+        if not permitted_errors.is_client_error_permitted(message, start_time, end_time):
+            self.report_violation("error", text, message, start_time, end_time)
 
     def observe_reply(self, method, target, reply):
         self.counts[f"status {reply.status}"] += 1
@@ -118,9 +130,7 @@ class Recorder:
             )
             if reply.status == 400 and "another home" in text:  # Its sender checks this answer.
                 return
-            if self.options.has_clock_errors and "time_ms is ambiguous" in text:
-                return
-            if self.cluster.is_fenced(reply.node):
+            if self.cluster.permitted_errors.is_reply_permitted(target, reply):
                 return
             if code in (
                 "corrupt",
@@ -238,8 +248,13 @@ class Recorder:
                 self.counts["listings"] += 1
                 return first, parts
 
-    def record_observation(self, kind, namespace, scope, versions, start, end, detail=None):
-        """`scope` is a prefix or a list of names. `versions` has those of the present names."""
+    def record_observation(
+        self, kind, namespace, scope, versions, start, end, detail=None, preceding_id=None
+    ):
+        """`scope` is a prefix or a list of names. `versions` has those of the present names.
+
+        The observed state must include the operation `preceding_id`.
+        """
         self.observations.append(
             {
                 "kind": kind,
@@ -249,6 +264,7 @@ class Recorder:
                 "start": start,
                 "end": end,
                 "detail": detail,
+                "preceding_id": preceding_id,
             }
         )
 

@@ -109,6 +109,8 @@ class RestoreChecks(ReadChecks):
             } | {"revision": reply.json["revision"], "start_after": reply.json["next_start_after"]}
 
     async def restore_copy(self, namespace, selector, prefix, expected, valid_until):
+        if get_empty_option(prefix, expected) and not self.recorder.should_use_new_call(1):
+            return
         recorder, target = (
             self.recorder,
             f"{random.choice('az')}restore{next(self.recorder.serial)}",
@@ -143,7 +145,6 @@ class RestoreChecks(ReadChecks):
             if (
                 record["home"] in self.namespaces
                 and record["added"] + record["removed"]
-                and not self.recorder.options.has_clock_errors
                 and "drop" not in record["types"]
             ):
                 valid_until = (
@@ -251,7 +252,7 @@ class RestoreChecks(ReadChecks):
     async def restore_at_time(self):
         """The state at a time must have been current at most a second earlier."""
         recorder, namespace = self.recorder, random.choice(self.namespaces)
-        if len(self.timeline) < 3 or recorder.options.has_clock_errors:
+        if len(self.timeline) < 3:
             return
         instant = random.uniform(
             max(self.timeline[0][1] + 1.1, time.time() - recorder.options.retention), time.time()
@@ -259,10 +260,11 @@ class RestoreChecks(ReadChecks):
         if instant < self.timeline[0][1] + 1.1 or instant > time.time():
             return
         ends = [end for _, end, _ in self.timeline[1:]] + [float("inf")]
+        earliest, latest = recorder.get_restore_bounds(instant)
         states = [
             state
             for (start, _, state), end in zip(self.timeline, ends, strict=True)
-            if start <= instant + 0.002 and end >= instant - 1.002
+            if start <= latest and end >= earliest
         ]
         reply = await recorder.send_request(
             "POST",

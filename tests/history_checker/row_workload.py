@@ -3,7 +3,7 @@
 It checks queries, views, the feed, exports, imports, restores and backups.
 Commands are killed at random times and repeated.
 
-Usage: row_workload.py NODE_COUNT DURATION_S OUTPUT_DIRECTORY FEATURES
+Usage: row_workload.py NODE_COUNT DURATION_S OUTPUT_DIRECTORY FEATURES RETENTION_S
 FEATURES is a list of backup, export, restore and wide, which selects 18 namespaces instead of 4.
 """
 
@@ -40,11 +40,19 @@ from deedstore import (
 output_directory, node_count, features = Path(sys.argv[3]), int(sys.argv[1]), sys.argv[4].split(",")
 end_time = time.time() + float(sys.argv[2])
 settle_time = end_time + 70
+retention_s = float(sys.argv[5])
 TABLE, GROUP = (
     "rows.table",
     [f"rows.group{index}" for index in range(18 if "wide" in features else 4)],
 )
 rows, violations, counts, serial = {}, [], collections.Counter(), itertools.count(1)
+client_errors = []  # The parent process knows the faults, and so judges these.
+current_step = threading.local()
+
+
+def forbid_expiry(start, duration_s):
+    """States for how long the revisions and versions that this thread reads next must last."""
+    current_step.start, current_step.valid_until = start, start + duration_s
 
 
 def report_violation(promise, text, *details):
@@ -188,6 +196,7 @@ def query_table(client):
         check_rows("PY7", "a query", read_rows(client, parts), start, end, True)
     else:
         with client.hold_view(TABLE, lease_s=20) as view:
+            forbid_expiry(start, 20)
             end = time.time()
             time.sleep(random.uniform(0, 2))
             check_rows(
@@ -214,6 +223,8 @@ def follow_table(client):
                     return
             parts |= {part.name: part for part in change.added}
         revision = page.revision
+        if not page.changes:
+            forbid_expiry(start, retention_s)
         # An empty answer proves that the replica has every acknowledged change.
         if not page.changes and random.random() < 0.3:
             check_rows(
@@ -230,6 +241,7 @@ def follow_table(client):
 
 def run_command(*arguments, prefix="pool", kill_after_s=60, input_bytes=None):
     """Returns the exit code, which is None after a kill, and both outputs."""
+    start = time.time()
     try:
         result = subprocess.run(
             [
@@ -252,13 +264,11 @@ def run_command(*arguments, prefix="pool", kill_after_s=60, input_bytes=None):
     if result.returncode:
         with open(output_directory / "commands.log", "a") as log:
             print(time.time(), arguments, result.returncode, errors[-600:], file=log)
-    if result.returncode < 0 or "corrupt" in errors:
-        report_violation(
-            "error",
-            f"deed {arguments[0]} exited with {result.returncode}",
-            arguments,
-            errors[-800:],
-        )
+    text = f"deed {arguments[0]} exited with {result.returncode}"
+    if result.returncode < 0:
+        report_violation("error", text, arguments, errors[-800:])
+    elif "corrupt" in errors:
+        client_errors.append((text, errors, start, time.time()))
     return result.returncode, result.stdout, errors
 
 
@@ -334,6 +344,7 @@ def make_backup(_):
 
 
 def check_copy(client, promise, text, namespace, start, end):
+    forbid_expiry(time.time(), retention_s)
     check_rows(
         promise, text, read_rows(client, client.list_parts(namespace)), start, end, True, namespace
     )
@@ -360,6 +371,7 @@ def export_and_import(client):
 def restore_table(client):
     start, namespace = time.time(), f"restored{next(serial)}"
     with client.hold_view(TABLE, lease_s=40) as view:
+        forbid_expiry(start, 40)
         end = time.time()
         if random.random() < 0.5:
             client.restore(TABLE, namespace, revision=view.revision)
@@ -371,23 +383,25 @@ def restore_table(client):
     time.sleep(1)
 
 
-def is_expected_error(error):
-    # An older node rejects aligned ids, and cannot read the pool after its upgrade.
-    if "upgrade" in features and (error.code == "unsupported_format" or "UUIDv7" in str(error)):
-        return True
-    return error.code in ("unavailable", "expired", "overloaded")
+def check_error(step_name, error):
+    if error.code == "expired":
+        if time.time() < current_step.valid_until:
+            report_violation("RD3", f"{step_name} expired early", error, current_step.valid_until)
+    elif error.code not in ("unavailable", "overloaded"):
+        text = f"{step_name} raised {error.code}"
+        client_errors.append((text, str(error), current_step.start, time.time()))
 
 
 def run_steps(run_step, delay_s=0):
     client = create_client()
     time.sleep(delay_s)
     while time.time() < end_time:
+        forbid_expiry(time.time(), retention_s)
         try:
             run_step(client)
         except DeedError as error:
             counts[f"python error {run_step.__name__} {error.code}"] += 1
-            if not is_expected_error(error):
-                report_violation("error", f"{run_step.__name__} raised {error.code}", error)
+            check_error(run_step.__name__, error)
             time.sleep(0.1)
         except Exception:
             report_violation(
@@ -427,5 +441,5 @@ for is_table, namespaces in ((True, [TABLE]), (False, GROUP)):
         is_table,
     )
 (output_directory / "rows.json").write_text(
-    json.dumps({"violations": violations, "counts": counts})
+    json.dumps({"violations": violations, "errors": client_errors, "counts": counts})
 )

@@ -56,13 +56,14 @@ async def run_client_process(cluster, script_name, *arguments):
 
 async def run_row_workload(recorder):
     cluster, features = recorder.cluster, recorder.options.row_features
-    if recorder.options.older_bin_directory:
-        features += ",upgrade"
-    if await run_client_process(cluster, "row_workload.py", cluster.directory, features):
+    arguments = cluster.directory, features, recorder.options.retention
+    if await run_client_process(cluster, "row_workload.py", *arguments):
         recorder.report_violation("error", "row_workload.py failed")
         return
     result = json.loads((cluster.directory / "rows.json").read_text())
     recorder.violations += result["violations"]
+    for error in result["errors"]:
+        recorder.check_client_error(*error)
     recorder.counts.update(result["counts"])
 
 
@@ -125,13 +126,6 @@ def is_caused_by_erasure(violation):
     return promise not in ("B1", "B4") and re.search(pattern, text)
 
 
-def is_report_of_damage(violation):
-    promise, text, _, details = violation
-    return promise == "error" and re.search(
-        "corrupt|store_error|InternalError", f"{text} {details}"
-    )
-
-
 def write_report(recorder, fault_events, counters):
     """Checks the record, and returns all violations."""
     record, directory = recorder.get_record(), recorder.cluster.directory
@@ -139,8 +133,6 @@ def write_report(recorder, fault_events, counters):
     violations, counts = recorder.violations + violations, recorder.counts + counts
     if recorder.options.has_erasures:
         violations = [entry for entry in violations if not is_caused_by_erasure(entry)]
-    if recorder.options.has_damage:
-        violations = [entry for entry in violations if not is_report_of_damage(entry)]
     if violations:
         (directory / "record.pickle").write_bytes(pickle.dumps(record))
     totals = {

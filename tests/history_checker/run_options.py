@@ -57,6 +57,9 @@ OPTIONS = [
     ("aligned-fraction", 0.6, "fraction of the operation ids that are aligned"),
     ("command-fraction", 0.002, "fraction of the tries that a command sends"),
     ("ballast", 0, "number of parts with large manifests in hot0"),
+    ("bulk-owners", 0, "owners of a prefix, and of namespaces, that change many parts at once"),
+    ("bulk-parts", 5000, "number of parts that each of those keeps"),
+    ("bulk-attribute-bytes", 800, "size of the attributes of those parts"),
     ("fault-interval-s", 3.0, "mean time between faults"),
     ("max-fault-s", 9.0, "greatest duration of a fault"),
 ]
@@ -107,7 +110,6 @@ def build_parser():
 def parse_options():
     options = build_parser().parse_args()
     options.has_erasures = "gc_erase" in options.faults
-    options.has_damage = "missing_object" in options.faults
     options.has_clock_errors = "clock" in options.faults
     settings = FREQUENT_EVENT_SETTINGS | {
         "--gc-retention": options.retention,

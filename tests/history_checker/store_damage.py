@@ -1,4 +1,4 @@
-"""Removes an object from the emulator for some time. No answer may be false meanwhile."""
+"""Selects an object that a fault removes for some time. No answer may be false meanwhile."""
 
 import contextlib
 import http.client
@@ -48,10 +48,9 @@ def select_immutable_key(log_id):
     return random.choice(random.choice(groups) or [None])
 
 
-def remove_object(log_id):
+def select_object(log_id):
     """Returns the key and the content of an object that a takeover of the log may need."""
     key = select_immutable_key(log_id)
     if key and (content := send_store_request("GET", key)):
-        send_store_request("DELETE", key)
         return {key: content}
     return {}

@@ -7,6 +7,7 @@ import time
 from api_client import (
     get_path,
 )
+from min_revision_reads import MinRevisionReader
 from recorder import get_versions
 
 
@@ -64,6 +65,12 @@ async def check_feed_revision(recorder, namespace, revision, versions, valid_unt
             )
 
 
+def start_reads_after_change(recorder, namespace, revision, change):
+    if record := recorder.operations.get(change["operation_id"]):
+        reader = MinRevisionReader(recorder, namespace, revision, record["start"], record["id"])
+        reader.start_reads(entry["name"] for entry in change["added"] + change["removed"])
+
+
 async def run_subscriber(recorder, namespace, node, delay_s):
     while recorder.is_running():
         first, parts = await recorder.list_parts(namespace, limit=10000, is_required=True)
@@ -89,10 +96,7 @@ async def run_subscriber(recorder, namespace, node, delay_s):
             )
             if reply.status == 410:
                 recorder.counts["feed expired"] += 1
-                if (
-                    reply.end < fresh_time + recorder.options.retention - 2
-                    and not recorder.options.has_clock_errors
-                ):
+                if reply.end < fresh_time + recorder.options.retention - 2:
                     recorder.report_violation(
                         "FEED5", "feed expired early", namespace, revision, fresh_time, reply
                     )
@@ -114,6 +118,8 @@ async def run_subscriber(recorder, namespace, node, delay_s):
                     - 10,
                 )
             revision = reply.json["revision"]
+            if reply.json["changes"] and recorder.should_use_new_call(0.2):
+                start_reads_after_change(recorder, namespace, revision, reply.json["changes"][-1])
             if random.random() < 0.02:
                 valid_until = fresh_time + recorder.options.retention - 2
                 await check_feed_revision(recorder, namespace, revision, versions, valid_until)

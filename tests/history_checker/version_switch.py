@@ -41,11 +41,14 @@ async def switch_programs(cluster, delay_s):
         *(cluster.stop_node(index, random.choice(signal_numbers)) for index in stopped_indexes)
     )
 
+    cluster.upgrade_start_time = time.time()
     cluster.select_programs(cluster.options.bin_directory)
     await asyncio.gather(*(start_upgraded_node(cluster, index) for index in stopped_indexes))
+    cluster.upgrade_end_time = time.time()
 
     for index in paused_indexes:
         cluster.nodes[index].send_signal(signal.SIGCONT)
         await asyncio.sleep(SURVIVAL_S)
         await cluster.stop_node(index, signal.SIGKILL)
         await start_upgraded_node(cluster, index)
+    cluster.older_nodes_end_time = time.time()

@@ -3,6 +3,7 @@
 import asyncio
 import random
 
+from bulk_owners import BulkOwner, BulkTableOwner
 from contenders import run_contender
 from copy_checks import CopyGroup
 from engine_checks import EngineTable
@@ -78,6 +79,9 @@ def create_clients(recorder):
         TableOwner(recorder, 10000 + index, [], 0.003).run_client()
         for index in range(options.tables)
     ]
+    for index in range(options.bulk_owners):
+        clients.append(BulkOwner(recorder, 20000 + index, ["hot0"], 0.02).run_client())
+        clients.append(BulkTableOwner(recorder, 30000 + index, [], 0.003).run_client())
     clients += [run_command_reader(recorder) for _ in range(options.command_readers)]
     clients += [run_interrupted_client(recorder) for _ in range(options.interrupted_clients)]
     clients += [
