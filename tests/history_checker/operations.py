@@ -92,7 +92,7 @@ class Transaction:
         if (
             len(self.mutations) == 1
             and first["type"] in ("put", "remove")
-            and not {"attributes", "ignore_missing"} & first.keys()
+            and not {"attributes", "empty", "ignore_missing"} & first.keys()
         ):
             return await self.send_part_request(node, timeout_s)
         return await self.send_transaction(node, timeout_s)

@@ -4,6 +4,7 @@ import asyncio
 import random
 
 from bulk_owners import BulkOwner, BulkTableOwner
+from claim_checks import run_claim_holders
 from contenders import run_contender
 from copy_checks import CopyGroup
 from engine_checks import EngineTable
@@ -93,6 +94,7 @@ def create_clients(recorder):
     clients += [
         EngineTable(recorder, index).run_clients() for index in range(options.engine_tables)
     ]
+    clients += [run_claim_holders(recorder) for _ in range(min(1, options.engine_tables))]
     return clients
 
 
