@@ -163,3 +163,14 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `CatalogRunTest` does not unload its table | Equal | A table with runs could not be unloaded before, and unloaded shards are not joined. |
 | `TellsSlowFromBusyAndIgnoresOnePause` varies the duration of fixed work instead of the rate of operations | Follows the design | An unchanged rate on a fast core was the false degradation of a successor, and must now count as busy. |
 | `BusyLogsMergeAndReadersLearnTheRoutesByGossip` expects no merge until 1 s before `min_uncongested_duration`, instead of 5 s | As strict | That duration is now 5 s. |
+
+## Errors that the history checker permits
+
+| Change | Verdict | Reason |
+|---|---|---|
+| A report of damage must name an object that was missing during the call, or at most 1 s before it | Stricter | Any such report passed in a run with `missing_object`. |
+| A fenced node may only name the format version, or reject a continuation token of the new release | Stricter | Any error of that node passed. The Python client's errors now pass only while an older node runs. |
+| Only a node with a wrong clock may reject `time_ms` | Stricter | Any node could. Runs with `clock` now also check FEED5 and restores, those by time with 2 s of tolerance. |
+| The row workload reports an `expired` within the retention period or the lease | Stricter | It accepted each one. |
+| Outcomes of operations that began beside an older node are compared without `sequence` | Equal | 0.4.0 does not return that field. |
+| No restore with `allow_empty` is sent while an older node runs | Equal | 0.4.0 rejects that field, which failed the upgrade mode. |
