@@ -29,7 +29,7 @@ Moves are not the main cost, as I had guessed: delaying them left the last nodes
 change of the walk, and to 86 with the second. A full refresh had chased the end of a log that kept growing. A move still pauses its table for about 370 ms: the release, that read, the binding and the marker.
 
 Nine real processes restarted within 30 s (`run_local.py`, one run, load average about 35, unlimited links) had a p99 of 276 ms, and 517 in their worst second. No write failed.
-Of that run's reads, 36 did.
+Of its tries of a read, 36 failed; the generator counts those also if the next node answers.
 
 ## A restart of all nodes
 
