@@ -92,8 +92,13 @@ std::shared_ptr<const StoredTable> Pool::DecodeTable(
       return entry->second;
     }
   }
-  auto table = std::make_shared<const StoredTable>(stored.version, stored.properties,
-                                                   TableDefinition::Decode(context, text->second));
+  TableDefinition definition = TableDefinition::Decode(context, text->second);
+  // A restore, a snapshot or an import can copy the properties into another namespace.
+  if (GetNamespaceName(definition.name) != namespace_name) {
+    definition.name = namespace_name.substr(std::string_view(kNamespacePrefix).size());
+  }
+  auto table =
+      std::make_shared<const StoredTable>(stored.version, stored.properties, std::move(definition));
   const std::lock_guard lock(mutex_);
   if (decoded_tables_.size() == kMaxDecodedTableCount) {
     decoded_tables_.clear();
@@ -109,10 +114,13 @@ std::vector<std::string> Pool::ListNamespaces() {
     auto page = GetValueOrThrow(node_->ListNamespaces(options, timeout_));
     std::ranges::move(page.namespace_names, std::back_inserter(names));
     if (!page.is_truncated) {
-      return names;
+      break;
     }
     options.start_after = names.back();
   }
+  // No table name selects a namespace with an upper-case letter.
+  std::erase_if(names, [](const std::string& name) { return name != StringUtil::Lower(name); });
+  return names;
 }
 
 std::vector<deed::PartInfo> Pool::ListParts(const std::string& namespace_name,

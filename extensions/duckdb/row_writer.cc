@@ -1,5 +1,6 @@
 #include "extensions/duckdb/row_writer.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 
@@ -35,8 +36,11 @@ RowWriter::RowWriter(ClientContext& context, Pool& pool, const TableDefinition& 
     names.push_back(column.stored_name);
     stored_types_.push_back(GetStoredType(column.type));
   }
-  const CopyInfo default_options;
-  CopyFunctionBindInput input(default_options);
+  // A Bloom filter hashes the bits of a number, so a search for 0.0 would skip the rows with -0.0.
+  CopyInfo info;
+  info.options["write_bloom_filter"] = {
+      Value::BOOLEAN(std::ranges::none_of(stored_types_, &LogicalType::IsFloating))};
+  CopyFunctionBindInput input(info);
   bind_data_ = parquet_.copy_to_bind(context, input, names, stored_types_);
 }
 

@@ -76,6 +76,13 @@ def test_pruning_keeps_each_matching_row(attach, column_type, values):
         compare_results(process, f"SELECT v::VARCHAR FROM t WHERE {condition}")
 
 
+@pytest.mark.parametrize("column_type", ["FLOAT", "DOUBLE"])
+def test_negative_zero_equals_zero(attach, column_type):
+    process = attach()
+    compare_results(process, f"CREATE TABLE t AS SELECT '-0.0'::{column_type} v FROM range(100)")
+    assert compare_results(process, "SELECT count(*) FROM t WHERE v = 0") == ["[100]"]
+
+
 STATEMENTS = """
 CREATE TABLE t (id INT NOT NULL, label VARCHAR DEFAULT 'it''s', pair STRUCT(a INT, b HUGEINT))
 CREATE TABLE IF NOT EXISTS t (other INT)
