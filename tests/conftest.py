@@ -10,6 +10,11 @@ pytest.register_assert_rewrite("harness")
 from harness import Cluster  # noqa: E402
 
 
+def pytest_collection_modifyitems(items):
+    """Starts the longest files first, so that no worker runs them alone at the end."""
+    items.sort(key=lambda item: item.path.parent.name not in ("faults", "stores"))
+
+
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)
 def pytest_terminal_summary(terminalreporter):
     """Ends the output with the last lines of each error, so that a truncated log has them."""

@@ -183,7 +183,7 @@ def test_python_example_runs_after_pip_install(source, packages, cluster, namesp
 
 def test_packages_have_one_version(packages):
     versions = {re.split("[-_]", path.name)[1] for path in packages.values()}
-    assert len(packages) == 2 and len(versions) == 1
+    assert len(packages) == 3 and len(versions) == 1
 
 
 def test_every_test_directory_is_built():

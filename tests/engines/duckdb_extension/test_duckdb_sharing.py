@@ -157,7 +157,7 @@ def test_create_table_refuses_a_namespace_with_other_parts(store, attach, tmp_pa
 def test_dropped_table_can_be_restored_under_another_name(store, attach):
     process = attach()
     process.run_sql("CREATE TABLE t AS SELECT 1 AS id; DROP TABLE t")
-    (drop,) = json.loads(store.run_deed("view", "list", "main.t", "--json").stdout)["drops"]
+    (drop,) = json.loads(store.run_deed("view", "ls", "main.t", "--json").stdout)["drops"]
     store.run_deed("restore", "main.t", "--before", drop["operation_id"], "--to", "main.old")
     assert process.run_sql("SHOW TABLES") == [["old"]]
     assert process.run_sql("INSERT INTO old VALUES (2); FROM old ORDER BY id") == [[1], [2]]
