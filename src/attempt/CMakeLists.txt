@@ -1,1 +1,1 @@
-deed_add_layer(attempt deed_format)
+deed_add_layer(attempt deed_flow deed_format)

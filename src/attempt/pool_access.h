@@ -5,11 +5,11 @@
 #include <bit>
 #include <memory>
 
-#include "attempt/latency_tracker.h"
 #include "attempt/pool_guard.h"
 #include "attempt/request_context.h"
 #include "attempt/store_delay.h"
 #include "attempt/wall_clocks.h"
+#include "flow/latency_tracker.h"
 #include "format/ids.h"
 #include "runtime/cpu_load.h"
 #include "runtime/runtime.h"
@@ -18,16 +18,13 @@
 namespace deed {
 
 // Nearly every source includes this header, so it only declares the controllers.
-struct RequestBudgets;
 class SlotRouter;
 class StoreController;
-std::shared_ptr<RequestBudgets> CreateRequestBudgets();
 std::shared_ptr<StoreController> CreateStoreController(Runtime& runtime);
 
 // The state that the requests of one kind share.
 struct RequestPolicy {
   LatencyTracker latency;
-  std::shared_ptr<RequestBudgets> budgets = CreateRequestBudgets();
 };
 
 // A node's access to its pool: the injected interfaces, and what it has learned about the store.
@@ -62,7 +59,7 @@ struct PoolAccess {
     return traffic_class == TrafficClass::kControl ? Priority::kControl : Priority::kData;
   }
 
-  // Returns an access with the lowest priority, which spends none of this one's retry budgets.
+  // Returns an access with the lowest priority, which has its own latency estimates.
   PoolAccess CreateBackgroundAccess(ObjectStore& background_store, double cost = 1) const {
     return {runtime,     background_store,       guard, controller, cpu_load,
             slot_router, /*is_background=*/true, cost};

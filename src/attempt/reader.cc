@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "attempt/corruption_detector.h"
-#include "attempt/request_budgets.h"
 #include "attempt/requests.h"
 #include "attempt/slot_router.h"
 #include "attempt/store_controller.h"
@@ -19,12 +18,6 @@ namespace {
 
 constexpr Duration kMinStallDuration = 1s;
 
-// The walk of a log reads up to 64 of these concurrently.
-bool IsSegmentKey(std::string_view key) {
-  const std::optional<ObjectId> id = ObjectId::ParseKey(key);
-  return id && id->kind() == ObjectId::Kind::kSegment;
-}
-
 // Sends a request, and more copies while no reply arrives and none of them makes progress.
 class HedgedRead {
  public:
@@ -35,7 +28,7 @@ class HedgedRead {
   // A read that its caller cancels early shows nothing about the store.
   ~HedgedRead() {
     if (is_answered_ || runtime_.GetTime() < creation_time_ + kMinStallDuration) {
-      policy_.budgets->unanswered_hedges.Release(hedge_count_);
+      controller_.budget().Refund(overdue_count_, 0);
     }
   }
 
@@ -45,7 +38,6 @@ class HedgedRead {
         Permit permit,
         co_await AcquirePermit(pool_, limiter_, context_, request_.traffic_class, first_try_time));
     const TimePoint start_time = runtime_.GetTime();
-    policy_.budgets->RecordFirstTransmission(size_bytes_);
     primary_.Spawn(SendCopy(std::move(permit)));
     co_await reply_.RunUntilReady(SendHedges());
     Result<GetReply> result = co_await reply_.Take();
@@ -54,6 +46,7 @@ class HedgedRead {
       pool_.delay.RecordAnswer(start_time, runtime_.GetTime());
     }
     if (is_answered_) {
+      controller_.budget().RecordAnswer(result.ok() ? result->body.size() : 0);
       // The wait for an outage to end is not the store's latency.
       policy_.latency.Record(
           std::min(runtime_.GetTime() - start_time, schedule_.initial_delay() + reply_latency_),
@@ -72,19 +65,10 @@ class HedgedRead {
            time = transfers_.GetStallTime(delay)) {
         co_await SleepUntil(time);
       }
-      if (!co_await policy_.budgets->unanswered_hedges.Acquire(runtime_, 1, context_.deadline)) {
+      if (runtime_.GetTime() >= context_.deadline) {
         co_return false;
       }
-      ++hedge_count_;
-      std::optional<Permit> permit;
-      if (!schedule_.IsOverdue(runtime_.GetTime() - send_time) || transfers_.MayWaitForLink()) {
-        permit = TryAcquireHedgePermit(pool_, limiter_, transfers_.SelectHedgeBudget(policy_),
-                                       size_bytes_);
-      } else if (Result<Permit> granted = co_await AcquirePermit(pool_, limiter_, context_,
-                                                                 request_.traffic_class, send_time);
-                 granted.ok()) {
-        permit = *std::move(granted);
-      }
+      std::optional<Permit> permit = co_await AcquireHedgePermit(send_time);
       if (permit) {
         runtime_.Count<"attempt.hedged_reads">();
         if (hedges_.size() >= HedgeSchedule::kMaxCopiesInFlight) {
@@ -92,19 +76,33 @@ class HedgedRead {
         }
         send_time = runtime_.GetTime();
         hedges_.Spawn(SendCopy(*std::move(permit)));
-      } else {
-        --hedge_count_;
-        policy_.budgets->unanswered_hedges.Release(1);
       }
     }
+  }
+
+  Task<std::optional<Permit>> AcquireHedgePermit(TimePoint send_time) {
+    if (!schedule_.IsOverdue(runtime_.GetTime() - send_time) || transfers_.MayWaitForLink()) {
+      // The reply to a read of the default suffix is usually far shorter.
+      co_return TryAcquireHedgePermit(pool_, limiter_,
+                                      size_bytes_ > kDefaultMetadataBytes ? size_bytes_ : 0);
+    }
+    if (!co_await controller_.AcquireOverdueCopy(transfers_.GetOverduePurpose(), 0,
+                                                 context_.deadline)) {
+      co_return std::nullopt;
+    }
+    ++overdue_count_;
+    Result<Permit> permit =
+        co_await AcquirePermit(pool_, limiter_, context_, request_.traffic_class, send_time);
+    co_return permit.ok() ? std::optional(*std::move(permit)) : std::nullopt;
   }
 
   Task<> SendCopy(Permit permit) {
     const TimePoint start_time = runtime_.GetTime();
     GetRequest copy = request_;
     copy.traffic_class = SelectTrafficClass(copy.traffic_class, context_);
-    const TimePoint deadline = transfers_.AddCopy(copy, context_.deadline);
-    Result<GetReply> reply = co_await SendGet(pool_, std::move(copy), std::move(permit), deadline);
+    copy.progress = transfers_.AddCopy();
+    Result<GetReply> reply =
+        co_await SendGet(pool_, std::move(copy), std::move(permit), context_.deadline);
     if (!reply_.IsReady() &&
         (!IsTransient(reply.code()) || primary_.size() + hedges_.size() == 1)) {
       reply_latency_ = runtime_.GetTime() - start_time;
@@ -116,15 +114,16 @@ class HedgedRead {
   const GetRequest& request_;
   RequestContext context_;
   Runtime& runtime_ = pool_.runtime;
-  RequestLimiter& limiter_ = pool_.controller->reads();
+  StoreController& controller_ = *pool_.controller;
+  RequestLimiter& limiter_ = controller_.SelectReadLimiter(request_.key, request_.traffic_class);
   RequestPolicy& policy_ = pool_.GetReadPolicy(request_.traffic_class);
   const size_t size_bytes_ = request_.range ? request_.range->length : 0;
   HedgeSchedule schedule_{policy_.latency.GetHedgeDelay(size_bytes_)};
-  TransferSet transfers_{pool_, request_.traffic_class, size_bytes_, IsSegmentKey(request_.key)};
+  TransferSet transfers_{pool_, request_.traffic_class, size_bytes_};
   Future<Result<GetReply>> reply_;
   Duration reply_latency_{};
   const TimePoint creation_time_ = runtime_.GetTime();
-  int hedge_count_ = 0;
+  int overdue_count_ = 0;
   bool is_answered_ = false;
   TaskScope primary_{runtime_};  // The first copy, which gets its full timeout.
   TaskScope hedges_{runtime_};

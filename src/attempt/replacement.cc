@@ -28,12 +28,12 @@ Task<Status> ReplaceObject(PoolAccess& pool, std::string key, std::optional<Vers
       body.payload.empty() ? TrafficClass::kControl : TrafficClass::kBulk;
   Attempt attempt = Attempt::Create(key, std::move(body), pool.CreateAttemptId(), traffic_class);
   attempt.request.if_match = token;
-  const Duration request_timeout = GetRequestTimeout(attempt.request.body.size());
   RetrySchedule retries(pool);
   while (true) {
     // ResolveAttempt would take the damaged object for a conflict.
-    const Result<VersionToken> reply = co_await TransmitAttempt(
-        pool, attempt, std::min(deadline, pool.runtime.GetTime() + request_timeout));
+    attempt.request.progress =
+        std::make_shared<TransferProgress>(pool.runtime.GetTime(), kInactivityTimeout);
+    const Result<VersionToken> reply = co_await TransmitAttempt(pool, attempt, deadline);
     if (reply.code() == StatusCode::kPreconditionFailed) {
       DEED_CO_ASSIGN_OR_RETURN(const std::optional<VersionToken> stored_token,
                                co_await ReadVersionToken(pool, key, deadline));

@@ -16,6 +16,8 @@ enum class Priority {
   kBackground,  // The collector and the repacker.
 };
 
+class RequestLimiter;
+
 // The right to send one request now. An unused permit is lost.
 class Permit {
  public:
@@ -23,11 +25,14 @@ class Permit {
   Permit& operator=(Permit&&) = default;
 
   double cost() const { return cost_; }
+  // The limiter that has granted it, and expects the reply.
+  RequestLimiter& limiter() const { return *limiter_; }
 
  private:
   friend class RequestLimiter;
-  explicit Permit(double cost) : cost_(cost) {}
+  Permit(RequestLimiter& limiter, double cost) : limiter_(&limiter), cost_(cost) {}
 
+  RequestLimiter* limiter_;
   double cost_;
 };
 

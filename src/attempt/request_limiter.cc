@@ -108,7 +108,7 @@ Task<Result<Permit>> RequestLimiter::WaitForPermit(Priority priority, TimePoint 
   const double min_balance = is_log ? log_cost_factor_ - 1 : 0;
   const std::optional<double> limit = GetLimit();
   if (!limit) {
-    co_return Permit(cost);
+    co_return Permit(*this, cost);
   }
   UpdateBalance();
   const bool is_retry = first_try_time != kFirstTry;
@@ -159,7 +159,7 @@ TimePoint RequestLimiter::UpdateBalance(double min_balance) {
 
 Permit RequestLimiter::GrantPermit(double cost) {
   balance_ -= cost;
-  return Permit(cost);
+  return Permit(*this, cost);
 }
 
 Duration RequestLimiter::EstimateDelay(Priority priority, double limit) const {

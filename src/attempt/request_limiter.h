@@ -4,9 +4,9 @@
 #include <optional>
 #include <string_view>
 
-#include "attempt/rate_controller.h"
 #include "attempt/request_context.h"
 #include "deed/status.h"
+#include "flow/rate_controller.h"
 #include "runtime/condition.h"
 #include "runtime/task.h"
 

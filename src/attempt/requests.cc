@@ -42,8 +42,12 @@ Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
 }
 
 std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& limiter,
-                                            RetryBudget& budget, size_t size_bytes) {
-  return budget.TryWithdraw(size_bytes) ? limiter.TryAcquireSpare(pool.request_cost) : std::nullopt;
+                                            size_t size_bytes) {
+  return !limiter.IsLimited() &&
+                 pool.controller->budget().TrySpend(pool.runtime.GetTime(),
+                                                    RedundancyBudget::Purpose::kHedge, size_bytes)
+             ? limiter.TryAcquireSpare(pool.request_cost)
+             : std::nullopt;
 }
 
 bool MayBeThrottling(const Status& reply) {
@@ -68,15 +72,20 @@ Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit perm
   if (request.progress != nullptr && request.download_progress != nullptr) {
     request.download_progress->AddTransmission(request.progress);
   }
-  DownloadMonitor::Download download(pool.controller->downloads(), request.progress);
+  // The periodic reads of registers and slots are no progress of a load.
+  const bool is_load =
+      request.traffic_class == TrafficClass::kBulk ||
+      (request.traffic_class == TrafficClass::kControl && ObjectId::ParseKey(request.key));
+  DownloadMonitor::Download download(pool.controller->downloads(),
+                                     is_load ? request.progress : nullptr);
   Result<GetReply> reply = co_await pool.store.Get(std::move(request), deadline);
   if (reply.ok()) {
     download.RecordCompletion();
   }
-  RecordReply(pool.controller->reads(), permit.cost(), reply.status());
+  RecordReply(permit.limiter(), permit.cost(), reply.status());
   RecordAuthorization(pool, /*is_write=*/false, reply.status());
   if (IsAnswer(reply.code())) {
-    pool.controller->RecordReadLatency(pool.runtime.GetTime() - start_time,
+    pool.controller->link().RecordRead(pool.runtime.GetTime() - start_time,
                                        reply.ok() ? reply->body.size() : 0);
   }
   if (reply.ok() && reply->store_time_ms) {
@@ -88,7 +97,7 @@ Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit perm
 Task<Result<VersionToken>> SendPut(PoolAccess& pool, PutRequest request, Permit permit,
                                    bool is_key_idle, TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(pool.guard->CheckWritable(request.key));
-  RequestLimiter& limiter = pool.controller->writes();
+  RequestLimiter& limiter = permit.limiter();
   const size_t size = request.body.size();
   const double cost = permit.cost() * pool.controller->UpdateWriteCost(size);
   limiter.Refund(permit.cost() - cost);
@@ -102,7 +111,8 @@ Task<Result<VersionToken>> SendPut(PoolAccess& pool, PutRequest request, Permit 
     RecordReply(limiter, cost, reply.status());
   }
   if (reply.ok()) {
-    pool.controller->RecordWriteLatency(pool.runtime.GetTime() - start_time, size);
+    pool.controller->link().RecordWrite(pool.runtime.GetTime(), pool.runtime.GetTime() - start_time,
+                                        size);
   } else if (GetStoreErrorKind(reply.status()) == StoreErrorKind::kBodyTooLarge) {
     pool.controller->RecordRejectedBody(size);
   }

@@ -6,11 +6,13 @@
 #include <utility>
 
 #include "attempt/pool_access.h"
-#include "attempt/retry_budget.h"
 #include "attempt/store_controller.h"
 #include "base/errors.h"
 
 namespace deed {
+
+// The transport ends a request that has moved no byte for this long, whatever its size.
+inline constexpr Duration kInactivityTimeout = 10s;
 
 // Returns the permit of `context` if it has one, and otherwise waits for one. A retry states
 // `first_try_time`.
@@ -18,9 +20,10 @@ Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
                                    RequestContext& context, TrafficClass traffic_class,
                                    std::optional<TimePoint> first_try_time = std::nullopt);
 
-// Returns a permit for a second copy of a request, if `budget` allows it and no request waits.
+// Returns a permit for a second copy of a request, if the budget allows it and the rate is
+// unlimited.
 std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& limiter,
-                                            RetryBudget& budget, size_t size_bytes);
+                                            size_t size_bytes);
 
 // Some stores and proxies throttle with a 503 of any code. Unlike kOverloaded, such a reply may
 // also mean an outage, or follow a write that was applied, so it needs a read-back.
@@ -83,7 +86,7 @@ class HedgeSchedule {
     return std::exchange(delay_, std::min<Duration>(delay_ * 5 / 4, initial_delay_ + 1s));
   }
 
-  // Returns true if the newest copy is so old that another one needs no retry budget.
+  // Returns true if the newest copy is so old that another one is no longer optional.
   bool IsOverdue(Duration age) const { return age >= 4 * initial_delay_; }
 
  private:
@@ -108,7 +111,7 @@ std::invoke_result_t<Send, TimePoint> SendWithRetries(PoolAccess& pool, RequestC
     if (!co_await retries.WaitAfter(reply.status(), context.deadline)) {
       co_return reply;
     }
-    timeout = std::min(2 * timeout, GetRequestTimeout(0));
+    timeout = std::min(2 * timeout, kInactivityTimeout);
   }
 }
 

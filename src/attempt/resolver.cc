@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "attempt/corruption_detector.h"
-#include "attempt/request_budgets.h"
 #include "attempt/requests.h"
 #include "attempt/slot_router.h"
 #include "attempt/store_controller.h"
@@ -20,6 +19,7 @@ namespace {
 
 // A proxy with a size limit may be one of several, or may be reconfigured.
 constexpr int kMaxBodyRejectionCount = 3;
+constexpr int kMaxOverdueDoublingCount = 6;
 
 class Resolution {
  public:
@@ -39,7 +39,8 @@ class Resolution {
       pool_.delay.RecordAnswer(start_time_, runtime_.GetTime());
     }
     // Twice, so that the copies in flight double with each round trip after an outage.
-    policy_.budgets->unanswered_hedges.Release(2 * overdue_count_);
+    controller_.budget().Refund(2 * overdue_count_, size_bytes_);
+    controller_.budget().RecordAnswer(size_bytes_);
     // The wait for an outage to end is not the store's latency. As a sample, it would postpone
     // hedges and flushes by seconds once the store is back.
     policy_.latency.Record(std::min(runtime_.GetTime() - start_time_,
@@ -53,7 +54,6 @@ class Resolution {
   Task<Status> SendUntilDeadline() {
     DEED_CO_RETURN_IF_ERROR(co_await TransmitWithPermit(std::nullopt));
     start_time_ = runtime_.GetTime();
-    policy_.budgets->RecordFirstTransmission(size_bytes_);
     if (attempt_.is_repeated) {
       co_await HedgeEarly();
     }
@@ -75,7 +75,7 @@ class Resolution {
   // The limiter has counted each throttled copy of a write-once object, and needs no backoff.
   bool IsPacedByLimiter() const {
     return last_error_.code() == StatusCode::kOverloaded && unrejected_copy_count_ == 0 &&
-           attempt_.revision == 0 && pool_.controller->writes().IsLimited();
+           attempt_.revision == 0 && SelectWriteLimiter().IsLimited();
   }
 
   // Returns false after `delay`, or later if a transmission is making progress.
@@ -90,14 +90,14 @@ class Resolution {
 
   // The delay counts from the start, like the latencies from which it is derived.
   Task<> HedgeEarly() {
-    policy_.budgets->early_hedge_budget.RecordFirstTransmission(size_bytes_);
-    const TimePoint time = start_time_ + policy_.latency.GetEarlyHedgeDelay(size_bytes_);
+    const TimePoint time =
+        start_time_ + policy_.latency.GetEarlyHedgeDelay(size_bytes_) + 2 * queue_delay_;
     if (!co_await failed_.WaitUntil([this] { return has_new_failure_; },
                                     std::min(time, context_.deadline)) &&
         !transfers_.IsTransferring() && runtime_.GetTime() < context_.deadline &&
         !attempt_.is_repeated() && !pool_.cpu_load->IsScarce(runtime_.GetTime())) {
       StartSpareReadBack();
-      if (TransmitSpareCopy(policy_.budgets->early_hedge_budget)) {
+      if (TransmitSpareCopy()) {
         runtime_.Count<"attempt.early_hedges">();
       }
     }
@@ -108,25 +108,26 @@ class Resolution {
       // No copy is likely to be stored. A read-back helps only if the limit is that of one key, for
       // which another writer may have won.
       if (++rejection_count_ > 1 && context_.priority != Priority::kLog && hedges_.size() == 0 &&
-          (attempt_.revision > 0 || !pool_.controller->writes().IsLimited())) {
+          (attempt_.revision > 0 || !SelectWriteLimiter().IsLimited())) {
         StartSpareReadBack();
       }
       runtime_.Count<"attempt.rejected_writes_resent">();
       co_return co_await TransmitWithPermit(start_time_);
     }
     const TimePoint now = runtime_.GetTime();
-    if (context_.priority == Priority::kLog && now - start_time_ >= StoreDelay::kMinLateDuration) {
-      pool_.controller->repeat_budget().RecordLateSegment(now);
+    if (context_.priority == Priority::kLog &&
+        now - start_time_ >= controller_.tuning().min_late_duration) {
+      controller_.link().RecordLateSegment(now);
     }
-    if (has_failed && MayBeThrottling(last_error_) && pool_.controller->writes().IsLimited()) {
+    if (has_failed && MayBeThrottling(last_error_) && SelectWriteLimiter().IsLimited()) {
       // The limiter bounds these copies, and has no spare permit for those of the retry budget.
       hedges_.Spawn(ReadBack());
       runtime_.Count<"attempt.retransmissions">();
       co_return co_await TransmitWithPermit(start_time_);
     }
-    const bool is_overdue = hedge_schedule_.IsOverdue(now - last_transmission_time_);
+    const bool is_overdue = IsOverdue(now);
     const bool needs_copy = is_overdue && (primary_.size() == 0 || !transfers_.MayWaitForLink());
-    if (needs_copy && !co_await WaitForHedgeLimit()) {
+    if (needs_copy && !co_await WaitForOverdueCopy()) {
       co_return Status();
     }
     if (hedges_.size() >= HedgeSchedule::kMaxCopiesInFlight) {
@@ -148,40 +149,47 @@ class Resolution {
         co_return last_error_;
       }
       DEED_CO_RETURN_IF_ERROR(co_await TransmitWithPermit(start_time_));
-    } else if (!TransmitSpareCopy(has_failed ? policy_.budgets->retry_budget
-                                             : transfers_.SelectHedgeBudget(policy_))) {
+    } else if (!TransmitSpareCopy()) {
       co_return Status();
     }
     runtime_.Count<"attempt.retransmissions">();
     co_return Status();
   }
 
-  // An overdue copy needs no retry budget, which an outage would exhaust. Returns false at the
-  // deadline, or if an earlier copy has made progress during the wait.
-  Task<bool> WaitForHedgeLimit() {
-    const int count = HedgeLimit::GetWriteCount(size_bytes_);
-    if (!co_await policy_.budgets->unanswered_hedges.Acquire(runtime_, count, context_.deadline)) {
+  // If the store answers reads, the copies are more likely in the buffers of a slow proxy than
+  // lost.
+  bool IsOverdue(TimePoint now) const {
+    const int doubling_count =
+        primary_.size() > 0 && size_bytes_ >= controller_.tuning().min_large_request_bytes
+            ? std::min(absent_copy_count_, kMaxOverdueDoublingCount)
+            : 0;
+    return hedge_schedule_.IsOverdue((now - last_transmission_time_) / (1 << doubling_count));
+  }
+
+  // Returns false at the deadline, or if an earlier copy has made progress during the wait.
+  Task<bool> WaitForOverdueCopy() {
+    if (!co_await controller_.AcquireOverdueCopy(transfers_.GetOverduePurpose(), size_bytes_,
+                                                 context_.deadline)) {
       co_return false;
     }
     if (transfers_.GetStallTime(hedge_schedule_.initial_delay()) > runtime_.GetTime()) {
-      policy_.budgets->unanswered_hedges.Release(count);
+      controller_.budget().Refund(1, size_bytes_);
       co_return false;
     }
-    overdue_count_ += count;
+    ++overdue_count_;
     co_return true;
   }
 
   Task<Status> TransmitWithPermit(std::optional<TimePoint> first_try_time) {
-    DEED_CO_ASSIGN_OR_RETURN(Permit permit,
-                             co_await AcquirePermit(pool_, pool_.controller->writes(), context_,
-                                                    traffic_class_, first_try_time));
+    DEED_CO_ASSIGN_OR_RETURN(
+        Permit permit, co_await AcquirePermit(pool_, SelectWriteLimiter(), context_, traffic_class_,
+                                              first_try_time));
     StartTransmission(std::move(permit));
     co_return Status();
   }
 
-  bool TransmitSpareCopy(RetryBudget& budget) {
-    std::optional<Permit> permit =
-        TryAcquireHedgePermit(pool_, pool_.controller->writes(), budget, size_bytes_);
+  bool TransmitSpareCopy() {
+    std::optional<Permit> permit = TryAcquireHedgePermit(pool_, SelectWriteLimiter(), size_bytes_);
     if (!permit) {
       return false;
     }
@@ -190,8 +198,7 @@ class Resolution {
   }
 
   void StartSpareReadBack() {
-    if (std::optional<Permit> permit =
-            pool_.controller->reads().TryAcquireSpare(pool_.request_cost)) {
+    if (std::optional<Permit> permit = SelectReadLimiter().TryAcquireSpare(pool_.request_cost)) {
       hedges_.Spawn(ReadBack(std::move(permit)));
     }
   }
@@ -206,9 +213,9 @@ class Resolution {
     const TimePoint start_time = runtime_.GetTime();
     PutRequest request = attempt_.request;
     request.traffic_class = SelectTrafficClass(traffic_class_, context_);
-    const TimePoint deadline = transfers_.AddCopy(request, context_.deadline);
-    Result<VersionToken> reply =
-        co_await SendPut(pool_, std::move(request), std::move(permit), is_key_idle, deadline);
+    request.progress = transfers_.AddCopy();
+    Result<VersionToken> reply = co_await SendPut(pool_, std::move(request), std::move(permit),
+                                                  is_key_idle, context_.deadline);
     RecordRequestLatency(start_time);
     if (reply.ok()) {
       runtime_.Count<"attempt.committed_by_reply">();
@@ -235,8 +242,8 @@ class Resolution {
 
   Task<> ReadBack(std::optional<Permit> spare_permit = std::nullopt) {
     RequestContext context(context_.deadline, context_.priority, std::move(spare_permit));
-    Result<Permit> permit = co_await AcquirePermit(pool_, pool_.controller->reads(), context,
-                                                   traffic_class_, start_time_);
+    Result<Permit> permit =
+        co_await AcquirePermit(pool_, SelectReadLimiter(), context, traffic_class_, start_time_);
     if (!permit.ok()) {
       co_return;
     }
@@ -247,13 +254,14 @@ class Resolution {
       request.range = ByteRange{.length = kTrailerBytes};
     }
     const TimePoint start_time = runtime_.GetTime();
+    request.progress = std::make_shared<TransferProgress>(start_time, kInactivityTimeout);
     const Result<GetReply> object =
-        co_await SendGet(pool_, std::move(request), *std::move(permit),
-                         std::min(context.deadline, start_time + GetRequestTimeout(0)));
+        co_await SendGet(pool_, std::move(request), *std::move(permit), context.deadline);
     RecordRequestLatency(start_time);
     read_back_ended_.NotifyAll();
     if (object.code() == StatusCode::kMissingObject) {
       runtime_.Count<"attempt.read_back_absent">();  // S2: the write may still be applied.
+      absent_copy_count_ = overdue_count_;
       co_return;
     }
     if (!object.ok()) {
@@ -298,6 +306,13 @@ class Resolution {
     }
   }
 
+  RequestLimiter& SelectWriteLimiter() const {
+    return controller_.SelectWriteLimiter(attempt_.request.key, traffic_class_);
+  }
+  RequestLimiter& SelectReadLimiter() const {
+    return controller_.SelectReadLimiter(attempt_.request.key, traffic_class_);
+  }
+
   void Finish(AttemptOutcome outcome) { outcome_.Set(std::move(outcome)); }
 
   PoolAccess& pool_;
@@ -307,11 +322,12 @@ class Resolution {
   const TrafficClass traffic_class_ = attempt_.request.traffic_class;
   const size_t size_bytes_ = attempt_.request.body.size();
   RequestPolicy& policy_ = pool_.GetWritePolicy(traffic_class_);
-  HedgeSchedule hedge_schedule_{policy_.latency.GetHedgeDelay(size_bytes_)};
+  StoreController& controller_ = *pool_.controller;
+  const Duration queue_delay_ =
+      controller_.link().EstimateQueueDelay(runtime_.GetTime(), size_bytes_);
+  HedgeSchedule hedge_schedule_{policy_.latency.GetHedgeDelay(size_bytes_) + 2 * queue_delay_};
   RetrySchedule retries_{pool_};
-  // A log has many segments in flight.
-  TransferSet transfers_{pool_, traffic_class_, size_bytes_,
-                         /*is_batched=*/attempt_.request.upload_progress != nullptr};
+  TransferSet transfers_{pool_, traffic_class_, size_bytes_};
 
   TimePoint start_time_;  // Of the first transmission.
   TimePoint last_transmission_time_;
@@ -320,7 +336,8 @@ class Resolution {
   // follow, never the outcome (S2).
   int unrejected_copy_count_ = 0;
   int rejection_count_ = 0;
-  int overdue_count_ = 0;  // What the overdue copies have taken from the HedgeLimit.
+  int absent_copy_count_ = 0;  // The overdue copies until a read-back last found no object.
+  int overdue_count_ = 0;      // The overdue copies that the budget has paid for.
   std::optional<StoreController::RejectedSegment> rejected_segment_;
   Status last_error_{StatusCode::kUnavailable, "no reply"};
   CorruptionDetector corruption_;

@@ -13,12 +13,9 @@ namespace {
 constexpr double kHalfCostBytes = 2 << 20;
 constexpr Duration kRejectionLifetime = 60min;
 
-constexpr size_t kMinLargeRequestBytes = size_t{128} << 10;
-constexpr Duration kLargeWriteLifetime = 5s;
-// Small writes may be rare, so reads stand in for them. On S3 they take 0.4 times as long.
-constexpr int kWriteToReadLatencyRatio = 3;
-// Scheduling noise alone must not look like a full link to a local store.
-constexpr Duration kMinQueueDelay = 20ms;
+constexpr Duration kBudgetPollInterval = 100ms;
+// A pool has fewer key ranges, but the source of an import may have any keys.
+constexpr size_t kMaxKeyRangeCount = 256;
 
 // Longer than any delay between two retries.
 constexpr Duration kErrorLifetime = 10s;
@@ -45,34 +42,43 @@ std::optional<size_t> StoreController::GetRejectedBodyBytes() const {
                                                      : std::nullopt;
 }
 
-LinkState StoreController::GetLinkState() const {
-  if (IsBandwidthScarce()) {
-    return LinkState::kCongested;
-  }
-  return repeat_budget_.GetBytes(runtime_.GetTime()) < RepeatBudget::kMaxBytes / 4
-             ? LinkState::kBusy
-             : LinkState::kSpare;
+RequestLimiter& StoreController::SelectReadLimiter(std::string_view key,
+                                                   TrafficClass traffic_class) {
+  return SelectLimiter(reads_, range_reads_, key, traffic_class);
 }
 
-bool StoreController::IsBandwidthScarce() const {
-  const Duration base_latency = std::max(
-      {small_writes_.median(), kWriteToReadLatencyRatio * small_reads_.median(), kMinQueueDelay});
-  return runtime_.GetTime() < large_write_expiry_time_ && large_writes_.median() > 2 * base_latency;
+RequestLimiter& StoreController::SelectWriteLimiter(std::string_view key,
+                                                    TrafficClass traffic_class) {
+  return SelectLimiter(writes_, range_writes_, key, traffic_class);
 }
 
-void StoreController::RecordWriteLatency(Duration latency, size_t size_bytes) {
-  if (size_bytes < kMinLargeRequestBytes) {
-    small_writes_.Record(latency, size_bytes);
-  } else {
-    large_writes_.Record(latency, size_bytes);
-    large_write_expiry_time_ = runtime_.GetTime() + latency + kLargeWriteLifetime;
+// A key range is the first directory of a key, with the first digit of the hash that follows it.
+RequestLimiter& StoreController::SelectLimiter(RequestLimiter& bucket, RangeLimiters& ranges,
+                                               std::string_view key, TrafficClass traffic_class) {
+  const size_t slash_index = key.find('/');
+  if (traffic_class != TrafficClass::kBulk || slash_index == std::string_view::npos ||
+      bucket.IsLimited()) {
+    return bucket;
   }
+  const std::string_view range = key.substr(0, slash_index + 2);
+  if (const auto entry = ranges.find(range); entry != ranges.end()) {
+    return entry->second;
+  }
+  return ranges.size() < kMaxKeyRangeCount
+             ? ranges.try_emplace(std::string(range), runtime_, bucket.kind(), 5s, /*floor=*/4)
+                   .first->second
+             : bucket;
 }
 
-void StoreController::RecordReadLatency(Duration latency, size_t size_bytes) {
-  if (size_bytes < kMinLargeRequestBytes) {
-    small_reads_.Record(latency, size_bytes);
+Task<bool> StoreController::AcquireOverdueCopy(RedundancyBudget::Purpose purpose, size_t size_bytes,
+                                               TimePoint deadline) {
+  while (runtime_.GetTime() < deadline) {
+    if (budget_.TrySpend(runtime_.GetTime(), purpose, size_bytes)) {
+      co_return true;
+    }
+    co_await Sleep(runtime_, runtime_.AddJitter(kBudgetPollInterval));
   }
+  co_return false;
 }
 
 Task<Status> StoreController::RunWhileProgressing(Task<Status> load, Duration stall_timeout,

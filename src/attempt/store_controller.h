@@ -1,20 +1,22 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "attempt/download_monitor.h"
-#include "attempt/latency_tracker.h"
-#include "attempt/repeat_budget.h"
 #include "attempt/request_limiter.h"
 #include "base/log_throttle.h"
 #include "deed/node.h"
 #include "deed/status.h"
-#include "flow/link_state.h"
+#include "flow/link_monitor.h"
+#include "flow/redundancy_budget.h"
 #include "runtime/transfer_progress.h"
+#include "store/object_store.h"
 
 namespace deed {
 
@@ -47,6 +49,10 @@ class StoreController {
 
   RequestLimiter& reads() { return reads_; }
   RequestLimiter& writes() { return writes_; }
+  // A store limits each prefix separately. So a bulk request uses the limiter of its key range,
+  // unless the other requests show that the whole bucket is limited.
+  RequestLimiter& SelectReadLimiter(std::string_view key, TrafficClass traffic_class);
+  RequestLimiter& SelectWriteLimiter(std::string_view key, TrafficClass traffic_class);
   // A deletion costs 1 per key.
   RequestLimiter& deletes() { return deletes_; }
 
@@ -60,14 +66,15 @@ class StoreController {
   std::optional<size_t> GetRejectedBodyBytes() const;
 
   // The one congestion signal of the process.
-  LinkState GetLinkState() const;
+  LinkState GetLinkState() const { return link_.GetState(runtime_.GetTime()); }
+  LinkMonitor& link() { return link_; }
+  RedundancyBudget& budget() { return budget_; }
+  const FlowTuning& tuning() const { return tuning_; }
+  void set_tuning(const FlowTuning& tuning) { tuning_ = tuning; }
 
-  // Returns true if large writes are much slower than small requests and their size explain, so
-  // that optional bytes would delay the others.
-  bool IsBandwidthScarce() const;
-  RepeatBudget& repeat_budget() { return repeat_budget_; }
-  void RecordWriteLatency(Duration latency, size_t size_bytes);
-  void RecordReadLatency(Duration latency, size_t size_bytes);
+  // Waits until the budget has paid for an overdue copy. Returns false at `deadline`.
+  Task<bool> AcquireOverdueCopy(RedundancyBudget::Purpose purpose, size_t size_bytes,
+                                TimePoint deadline);
 
   DownloadMonitor& downloads() { return *downloads_; }
   // For a bucket whose replies use the same link as those of `other`.
@@ -96,12 +103,19 @@ class StoreController {
   std::vector<StoreLimit> DescribeLimits() const;
 
  private:
+  using RangeLimiters = std::map<std::string, RequestLimiter, std::less<>>;
+
+  RequestLimiter& SelectLimiter(RequestLimiter& bucket, RangeLimiters& ranges, std::string_view key,
+                                TrafficClass traffic_class);
+
   Runtime& runtime_;
   // A node needs a few reads a second to open a log or to find a leader.
   RequestLimiter reads_{runtime_, "reads", 5s, /*floor=*/4, /*log_cost_factor=*/0.125};
   RequestLimiter writes_{runtime_, "writes", 5s};
   // The limit outlasts the pause between two collector rounds.
   RequestLimiter deletes_{runtime_, "deletes", 10min};
+  RangeLimiters range_reads_;
+  RangeLimiters range_writes_;
 
   double mean_write_bytes_ = 0;
   size_t rejected_body_bytes_ = 0;
@@ -109,11 +123,9 @@ class StoreController {
   int rejected_segment_count_ = 0;
   Condition segment_resolved_;
 
-  RepeatBudget repeat_budget_;
-  LatencyTracker small_reads_{30ms};
-  LatencyTracker small_writes_{60ms};
-  LatencyTracker large_writes_{60ms};
-  TimePoint large_write_expiry_time_ = TimePoint::min();
+  FlowTuning tuning_;
+  LinkMonitor link_{tuning_};
+  RedundancyBudget budget_{tuning_};
 
   std::shared_ptr<DownloadMonitor> downloads_ = std::make_shared<DownloadMonitor>(runtime_);
   std::vector<std::weak_ptr<TransferProgress>> large_transfers_;

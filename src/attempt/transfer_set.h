@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "attempt/pool_access.h"
-#include "attempt/request_budgets.h"
+#include "attempt/requests.h"
 #include "attempt/store_controller.h"
 #include "runtime/transfer_progress.h"
 #include "store/object_store.h"
@@ -16,30 +16,21 @@ namespace deed {
 // nor timed out, because on a full link either would only send its bytes again.
 class TransferSet {
  public:
-  // `size_bytes` bounds the body of the request or of its reply. `is_batched` is true for one of
-  // many concurrent requests, which can fill the link together although each is small.
-  TransferSet(PoolAccess& pool, TrafficClass traffic_class, size_t size_bytes,
-              bool is_batched = false)
+  // `size_bytes` bounds the body of the request or of its reply.
+  TransferSet(PoolAccess& pool, TrafficClass traffic_class, size_t size_bytes)
       : pool_(pool),
-        size_bytes_(size_bytes),
-        is_small_control_(traffic_class != TrafficClass::kBulk && size_bytes <= kMaxSmallBytes),
-        tracks_progress_(!is_small_control_ || is_batched),
-        is_large_bulk_(traffic_class == TrafficClass::kBulk && size_bytes > kMaxSmallBytes) {}
+        is_bulk_(traffic_class == TrafficClass::kBulk),
+        is_large_(size_bytes > kMaxSmallBytes) {}
 
-  // Prepares one more copy, and returns its deadline. It counts while the request exists.
-  template <typename Request>
-  TimePoint AddCopy(Request& request, TimePoint deadline) {
-    const TimePoint now = pool_.runtime.GetTime();
-    if (!tracks_progress_) {
-      return std::min(deadline, now + GetRequestTimeout(size_bytes_));
-    }
-    request.progress = std::make_shared<TransferProgress>(now, GetRequestTimeout(size_bytes_));
+  // Returns the progress of one more copy, which counts while the result exists.
+  std::shared_ptr<TransferProgress> AddCopy() {
+    auto progress = std::make_shared<TransferProgress>(pool_.runtime.GetTime(), kInactivityTimeout);
     std::erase_if(copies_, [](const auto& copy) { return copy.expired(); });
-    copies_.push_back(request.progress);
-    if (is_large_bulk_) {
-      pool_.controller->AddLargeTransfer(request.progress);
+    copies_.push_back(progress);
+    if (is_bulk_ && is_large_) {
+      pool_.controller->AddLargeTransfer(progress);
     }
-    return deadline;
+    return progress;
   }
 
   // Returns the time until which some copy counts as making progress. It rises with more progress.
@@ -48,7 +39,7 @@ class TransferSet {
     for (const std::weak_ptr<TransferProgress>& copy : copies_) {
       // The acknowledgement of a small request must not delay the hedge for a lost reply.
       if (const auto progress = copy.lock(); progress != nullptr && progress->byte_count() > 0 &&
-                                             (!is_small_control_ || progress->is_mid_body())) {
+                                             (is_bulk_ || is_large_ || progress->is_mid_body())) {
         stall_time = std::max(stall_time, progress->GetStallTime(reply_delay));
       }
     }
@@ -65,21 +56,20 @@ class TransferSet {
 
   // Returns true if a copy without any progress may be waiting behind other transfers.
   bool MayWaitForLink() const {
-    return is_large_bulk_ && pool_.controller->IsLargeTransferActive();
+    return is_bulk_ && is_large_ && pool_.controller->IsLargeTransferActive();
   }
 
-  RetryBudget& SelectHedgeBudget(RequestPolicy& policy) const {
-    return is_large_bulk_ ? policy.budgets->large_hedge_budget : policy.budgets->retry_budget;
+  RedundancyBudget::Purpose GetOverduePurpose() const {
+    return is_bulk_ ? RedundancyBudget::Purpose::kOverdueBulk
+                    : RedundancyBudget::Purpose::kOverdueControl;
   }
 
  private:
   static constexpr size_t kMaxSmallBytes = size_t{256} << 10;
 
   PoolAccess& pool_;
-  const size_t size_bytes_;
-  const bool is_small_control_;
-  const bool tracks_progress_;
-  const bool is_large_bulk_;
+  const bool is_bulk_;
+  const bool is_large_;
   std::vector<std::weak_ptr<TransferProgress>> copies_;
 };
 

@@ -1,1 +1,1 @@
-# This layer has only headers.
+deed_add_layer(flow deed_runtime)

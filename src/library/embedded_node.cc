@@ -109,7 +109,7 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadlin
                      EncoderOptions::ForPool(opened.settings), GetCacheOptions(options)});
   node.clients =
       std::make_unique<ClientRegistry>(*loop_, node.service->account()->budget, node.pool.cpu_load);
-  co_return co_await node.core->Start(deadline);
+  co_return co_await node.core->Start(deadline + opened.probe_transfer_time);
 }
 
 Task<> EmbeddedNode::CloseComponents() {

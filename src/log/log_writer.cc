@@ -309,18 +309,30 @@ void LogWriter::AddCopies() {
   if (sent_position_ < own_sequence) {
     return;
   }
-  size_t remaining_bytes = GetRepeatBudget();
+  std::vector<std::pair<uint64_t, Cord>> candidates;
+  size_t demand_bytes = 0;
   for (uint64_t sequence = slots_.durable_position(); sequence < own_sequence; ++sequence) {
     if (slots_.IsDurable(sequence) ||
         own_sequence - sequence > slots_.GetRepeatDistance(sequence)) {
       continue;
     }
-    ClosedBatch& batch = GetClosedBatch(sequence);
-    Cord bytes = EncodeCopy(batch.segment, batch.attempt.request.body);
+    const ClosedBatch& batch = GetClosedBatch(sequence);
+    demand_bytes +=
+        candidates.emplace_back(sequence, EncodeCopy(batch.segment, batch.attempt.request.body))
+            .second.size();
+  }
+  RedundancyBudget& budget = pool_.controller->budget();
+  const double headroom = pool_.controller->link().GetHeadroom(pool_.runtime.GetTime());
+  demand_bytes = std::min(demand_bytes, GetMaxRepeatedBytes());
+  size_t remaining_bytes =
+      std::min(demand_bytes, budget.GrantRepeatedBytes(demand_bytes, headroom));
+  for (auto& [sequence, bytes] : candidates) {
     if (bytes.size() > remaining_bytes) {
       continue;
     }
+    ClosedBatch& batch = GetClosedBatch(sequence);
     remaining_bytes -= bytes.size();
+    budget.SpendRepeatedBytes(bytes.size());
     pool_.runtime.Count<"log.repeated_bytes">(bytes.size());
     if (!batch.copy_crc32c) {
       batch.copy_crc32c = ComputeCrc32c(bytes);
@@ -346,19 +358,22 @@ uint32_t LogWriter::ChooseRepeatDistance() {
   }
   const bool is_busy = overlap_count_ >= options_.min_overlap_count && !IsOpenBatchEmpty();
   mean_batch_bytes_ = (7 * mean_batch_bytes_ + open_batch_.total_bytes) / 8;
-  return is_busy && GetRepeatBudget() > mean_batch_bytes_ ? options_.repeat_distance : 0;
+  StoreController& controller = *pool_.controller;
+  const size_t spare_bytes =
+      controller.budget().GetSpareBytes(controller.link().GetHeadroom(pool_.runtime.GetTime()));
+  return is_busy && std::min(GetMaxRepeatedBytes(), spare_bytes) > mean_batch_bytes_
+             ? options_.repeat_distance
+             : 0;
 }
 
-size_t LogWriter::GetRepeatBudget() const {
-  StoreController& controller = *pool_.controller;
-  const TimePoint now = pool_.runtime.GetTime();
-  if (zonal_ != nullptr || controller.reads().IsLimited() || controller.IsBandwidthScarce() ||
-      pool_.cpu_load->IsScarce(now)) {
+size_t LogWriter::GetMaxRepeatedBytes() const {
+  if (zonal_ != nullptr || pool_.controller->reads().IsLimited() ||
+      pool_.cpu_load->IsScarce(pool_.runtime.GetTime())) {
     return 0;
   }
   const Duration latency = std::max(pool_.control_writes.latency.median(), Duration(1ms));
-  return std::min({options_.max_repeated_bytes, controller.repeat_budget().GetBytes(now),
-                   static_cast<size_t>(options_.repeated_bytes_per_second * latency / 1s)});
+  return std::min(options_.max_repeated_bytes,
+                  static_cast<size_t>(options_.repeated_bytes_per_second * latency / 1s));
 }
 
 LogWriter::ClosedBatch& LogWriter::GetClosedBatch(uint64_t sequence) {

@@ -149,7 +149,7 @@ class LogWriter {
   void CloseBatch();
   void AddCopies();
   uint32_t ChooseRepeatDistance();
-  size_t GetRepeatBudget() const;
+  size_t GetMaxRepeatedBytes() const;
   ClosedBatch& GetClosedBatch(uint64_t sequence);
   const ClosedBatch& GetClosedBatch(uint64_t sequence) const;
   void RecordProof(uint64_t sequence);

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "feed/feed_tuning.h"
+#include "flow/flow_tuning.h"
 #include "gc/collector_tuning.h"
 #include "leader/leader_tuning.h"
-#include "peer/admission_tuning.h"
 #include "peer/peer_tuning.h"
 #include "placement/placement_tuning.h"
 #include "pool/store_safety.h"
@@ -26,7 +26,7 @@ struct NodeTuning {
   RepackTuning repack;
   UnloadTuning unload;
   StoreMonitorTuning store_monitor;
-  AdmissionTuning admission;
+  FlowTuning admission;
   FeedTuning feed;
 };
 

@@ -47,7 +47,7 @@ std::optional<FlowKey> ClassifyRequest(const pb::Request& request) {
   return std::nullopt;
 }
 
-AdmissionController::AdmissionController(PoolAccess& pool, const AdmissionTuning& tuning,
+AdmissionController::AdmissionController(PoolAccess& pool, const FlowTuning& tuning,
                                          uint64_t buffer_limit_bytes,
                                          std::function<bool(std::string_view)> is_split)
     : pool_(pool),
@@ -55,7 +55,9 @@ AdmissionController::AdmissionController(PoolAccess& pool, const AdmissionTuning
       max_namespace_payload_bytes_(buffer_limit_bytes / 4),
       is_split_(std::move(is_split)),
       scheduler_(runtime_, tuning_, *pool.cpu_load,
-                 std::bind_front(&AdmissionController::IsClientFlowBlocked, this)) {}
+                 std::bind_front(&AdmissionController::IsClientFlowBlocked, this)) {
+  pool.controller->set_tuning(tuning);
+}
 
 Task<Status> AdmissionController::AdmitClientRequest(FlowKey key, TimePoint deadline,
                                                      std::function<bool()> has_caller_left) {
@@ -97,16 +99,15 @@ std::shared_ptr<CreditWindow> AdmissionController::GetWindow(const FlowKey& key)
 
 void AdmissionController::ObeyGrant(const pb::Grant& grant, CreditWindow& window) {
   window.RecordGrant(grant);
-  RecordReply(grant.reason() == pb::Grant::NONE || grant.reason() == pb::Grant::NETWORK
-                  ? grant.reason()
-                  : pb::Grant::LEADER);
+  RecordReply(grant.reason() == pb::Grant::NONE ? grant.reason() : pb::Grant::LEADER);
 }
 
 // A slow link needs longer for a full log than its callers wait, and they would then send each
 // operation again. A store that is slow or throttles for other reasons needs more in flight
 // instead.
 double AdmissionController::ComputeLogFraction(double byte_fraction) const {
-  if (!pool_.controller->IsBandwidthScarce() || pool_.controller->writes().IsLimited()) {
+  if (pool_.controller->GetLinkState() != LinkState::kCongested ||
+      pool_.controller->writes().IsLimited()) {
     return byte_fraction;
   }
   return std::max(byte_fraction,
@@ -173,7 +174,7 @@ void AdmissionController::RecordTransit(const std::string& address, Duration tra
     paths_.RecordTransit(address, transit, runtime_.GetTime());
   }
   if (payload_bytes <= tuning_.min_inline_limit_bytes) {
-    pool_.controller->repeat_budget().RecordTransit(runtime_.GetTime(), transit);
+    pool_.controller->link().RecordTransit(runtime_.GetTime(), transit);
   }
 }
 

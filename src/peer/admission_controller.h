@@ -12,11 +12,12 @@
 
 #include "attempt/pool_access.h"
 #include "deed/node.h"
+#include "flow/credit_policy.h"
 #include "flow/link_state.h"
-#include "peer/credit_policy.h"
+#include "flow/path_monitor.h"
+#include "peer/backlog_queue.h"
 #include "peer/credit_window.h"
 #include "peer/demand_meter.h"
-#include "peer/path_monitor.h"
 #include "peer/request_scheduler.h"
 
 namespace deed {
@@ -30,7 +31,7 @@ class AdmissionController {
  public:
   // The operations of one namespace may hold a quarter of `buffer_limit_bytes` before its clients
   // wait. `is_split` returns true for a namespace that is known to have several shards.
-  AdmissionController(PoolAccess& pool, const AdmissionTuning& tuning, uint64_t buffer_limit_bytes,
+  AdmissionController(PoolAccess& pool, const FlowTuning& tuning, uint64_t buffer_limit_bytes,
                       std::function<bool(std::string_view)> is_split);
 
   // --- The node of the caller.
@@ -54,6 +55,7 @@ class AdmissionController {
   }
 
   DemandMeter& demand() { return demand_; }
+  BacklogQueue& backlog() { return backlog_; }
 
   // All operations of a namespace share one window, and its reads another.
   std::shared_ptr<CreditWindow> GetWindow(const FlowKey& key);
@@ -92,7 +94,7 @@ class AdmissionController {
 
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;
-  const AdmissionTuning tuning_;
+  const FlowTuning tuning_;
   const uint64_t max_namespace_payload_bytes_;
   const std::function<bool(std::string_view)> is_split_;
   InlineLimit inline_limit_{tuning_, runtime_.GetTime()};
@@ -102,6 +104,7 @@ class AdmissionController {
   std::map<std::string, uint64_t> payload_bytes_;  // By namespace. No value is zero.
 
   DemandMeter demand_;
+  BacklogQueue backlog_{pool_, tuning_};
   PathMonitor paths_;
 
   pb::Grant::Reason reason_ = pb::Grant::NONE;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "peer/credit_policy.h"
-
 namespace deed {
 namespace {
 
@@ -52,15 +50,6 @@ void CreditWindow::RecordGrant(const pb::Grant& grant) {
   inline_limit_bytes_ =
       grant.has_inline_limit_bytes() ? std::optional(grant.inline_limit_bytes()) : std::nullopt;
   StartWaiters();
-}
-
-void CreditWindow::LimitByTransitDelay(Duration transit_delay, uint64_t used_count,
-                                       pb::Grant& grant) {
-  const TimePoint now = runtime_.GetTime();
-  if (transit_delay_.RecordSample(transit_delay, now)) {
-    grant.set_reason(pb::Grant::NETWORK);
-    grant.set_credit_count(ComputeCreditCount(used_count, kMinCreditFactor));
-  }
 }
 
 void CreditWindow::EnterTerm(uint64_t term) {

@@ -35,15 +35,11 @@ class CreditWindow {
   };
 
   // Calls `on_drained` when the last waiter has its credit or has left.
-  CreditWindow(Runtime& runtime, const AdmissionTuning& tuning, std::function<void()> on_drained)
+  CreditWindow(Runtime& runtime, const FlowTuning& tuning, std::function<void()> on_drained)
       : runtime_(runtime), tuning_(tuning), on_drained_(std::move(on_drained)) {}
 
   // Applies the `grant` of a reply. A leader that is not overloaded only raises the credits.
   void RecordGrant(const pb::Grant& grant);
-
-  // The leader cannot see a queue in the network. So the caller overrides `grant` if the time that
-  // its requests spend outside the leader is standing. `used_count` is that of the request.
-  void LimitByTransitDelay(Duration transit_delay, uint64_t used_count, pb::Grant& grant);
 
   // Call it before a request to the leader of `term` takes its credit. After an outage or an
   // overload, the backlogs of all callers together could congest a new leader's network. So the
@@ -76,7 +72,7 @@ class CreditWindow {
   void StartWaiters();
 
   Runtime& runtime_;
-  const AdmissionTuning& tuning_;
+  const FlowTuning& tuning_;
   const std::function<void()> on_drained_;
   size_t credit_count_ = tuning_.initial_credit_count;
   size_t used_count_ = 0;
@@ -89,7 +85,6 @@ class CreditWindow {
   TimePoint last_overload_time_ = TimePoint::min();
   TimePoint backlog_end_time_ = TimePoint::min();  // Set from a timeout to the next success.
   std::optional<uint64_t> inline_limit_bytes_;
-  StandingDelay transit_delay_{tuning_.max_transit_delay, tuning_.interval};
 };
 
 }  // namespace deed

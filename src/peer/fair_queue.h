@@ -11,8 +11,8 @@
 #include <string>
 #include <utility>
 
-#include "peer/admission_tuning.h"
-#include "peer/standing_delay.h"
+#include "flow/flow_tuning.h"
+#include "flow/standing_delay.h"
 #include "runtime/condition.h"
 
 namespace deed {
@@ -68,7 +68,7 @@ class FairQueue {
     bool is_standing = false;
   };
 
-  explicit FairQueue(const AdmissionTuning& tuning) : tuning_(tuning) {}
+  explicit FairQueue(const FlowTuning& tuning) : tuning_(tuning) {}
   FairQueue(const FairQueue&) = delete;
   FairQueue& operator=(const FairQueue&) = delete;
 
@@ -89,7 +89,7 @@ class FairQueue {
 
   // Exists while it has entries, and is in the ring of its kind while it is ready.
   struct Flow : boost::intrusive::list_base_hook<AutoUnlink> {
-    Flow(FlowKey flow_key, const AdmissionTuning& tuning)
+    Flow(FlowKey flow_key, const FlowTuning& tuning)
         : key(std::move(flow_key)), delay(tuning.target_delay, tuning.interval) {}
 
     FlowKey key;
@@ -101,7 +101,7 @@ class FairQueue {
   Ring& GetRing(const Flow& flow) { return rings_.at(std::to_underlying(flow.key.kind)); }
   void RemoveEntry(Entry& entry);
 
-  const AdmissionTuning& tuning_;
+  const FlowTuning& tuning_;
   std::array<Ring, kKindCount> rings_;
   std::map<FlowKey, Flow> flows_;
   size_t ring_index_ = 0;

@@ -27,19 +27,10 @@ class RecentDelay {
   TimePoint end_time_ = TimePoint::min();
 };
 
-// The mean round trip of recent pings to different peers. It is high if the network or this node is
+// The delay of recent replies from different peers. It is high if the network or this node is
 // congested, and replacing leaders would then only add load. See journal/standard-fleet.md.
 class NetworkDelay {
  public:
-  // Consecutive samples of one peer count once, so that it alone cannot raise the mean.
-  void RecordPing(TimePoint now, const std::string& address, Duration round_trip) {
-    if (address != last_address_) {
-      mean_ = Get(now) + (std::min(round_trip, kMaxSample) - Get(now)) / kSampleCount;
-      last_address_ = address;
-      last_time_ = now;
-    }
-  }
-
   // For a reply that would have missed the timeout of a ping. On a link that loses packets, the
   // delay of a few connections is many times the mean, and each would cause a false suspicion.
   void RecordLateReply(TimePoint now, const std::string& address, Duration transit) {
@@ -54,19 +45,7 @@ class NetworkDelay {
   // Returns the longest transit that the late replies of two peers have recently reached.
   Duration GetTail(TimePoint now) const { return tail_.Get(now); }
 
-  Duration Get(TimePoint now) const {
-    const double remaining_fraction = std::max(0.0, 1 - (1.0 * (now - last_time_) / kLifetime));
-    return std::chrono::duration_cast<Duration>(mean_ * remaining_fraction);
-  }
-
  private:
-  static constexpr int kSampleCount = 16;
-  static constexpr Duration kMaxSample = 500ms;
-  static constexpr Duration kLifetime = 10s;
-
-  Duration mean_{};
-  std::string last_address_;
-  TimePoint last_time_;
   RecentDelay tail_;
   std::string latest_address_;  // Of the latest late reply.
   RecentDelay latest_peer_;

@@ -18,8 +18,6 @@ constexpr int kFailureLifetimeFactor = 10;
 // A reply counts up to this many ping timeouts late.
 constexpr int kMaxPingTimeoutFactor = 24;
 constexpr Duration kMaxCongestedPingWait = 30s;
-// In a congested network, the slowest peers take several times the mean.
-constexpr int kNetworkDelayFactor = 4;
 constexpr Duration kExitDetectionPeriod = 5s;
 constexpr Duration kVerificationTimeout = 10s;
 constexpr size_t kMaxIdlePeerCount = 4096;
@@ -238,8 +236,7 @@ Duration PeerClient::GetMaxPingWait() const {
 
 Duration PeerClient::GetPingSlack(const Peer& peer) const {
   const TimePoint now = runtime_.GetTime();
-  return std::max({2 * peer.slow_transit.Get(now), 2 * network_delay_.GetTail(now),
-                   kNetworkDelayFactor * network_delay_.Get(now)});
+  return 2 * std::max(peer.slow_transit.Get(now), network_delay_.GetTail(now));
 }
 
 void PeerClient::CountTransfer(const Peer& peer, size_t size_bytes) {
@@ -277,9 +274,6 @@ Task<bool> PeerClient::SendPing(PeerPointer peer) {
   const Result<pb::Reply> reply = co_await Send(peer, EncodePeerRequest({}), start_time + max_wait);
   const bool is_answered = reply.ok() && reply->code() == pb::Reply::OK;
   const TimePoint now = runtime_.GetTime();
-  if (is_answered) {
-    network_delay_.RecordPing(now, peer->address, now - start_time);
-  }
   if (is_answered && now - start_time > tuning_.ping_timeout / 2) {
     runtime_.Count<"node.slow_pings">();
   }

@@ -56,7 +56,7 @@ Duration RequestScheduler::Lane::StartRound(TimePoint now) {
   return max_delay;
 }
 
-RequestScheduler::RequestScheduler(Runtime& runtime, const AdmissionTuning& tuning, CpuLoad& load,
+RequestScheduler::RequestScheduler(Runtime& runtime, const FlowTuning& tuning, CpuLoad& load,
                                    Lane::Predicate is_client_flow_blocked)
     : runtime_(runtime),
       tuning_(tuning),

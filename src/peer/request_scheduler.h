@@ -46,7 +46,7 @@ class RequestScheduler {
     uint64_t idle_count_ = 0;   // Of the runtime, at the start of this round.
   };
 
-  RequestScheduler(Runtime& runtime, const AdmissionTuning& tuning, CpuLoad& load,
+  RequestScheduler(Runtime& runtime, const FlowTuning& tuning, CpuLoad& load,
                    Lane::Predicate is_client_flow_blocked);
 
   // The requests of this node's clients, before their bodies are read.
@@ -59,7 +59,7 @@ class RequestScheduler {
   Task<> RunRounds();
 
   Runtime& runtime_;
-  const AdmissionTuning& tuning_;
+  const FlowTuning& tuning_;
   CpuLoad& load_;
   Lane clients_;
   Lane leader_;

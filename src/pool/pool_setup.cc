@@ -146,9 +146,11 @@ Task<Result<pb::Pool>> ConfirmMissingPool(PoolAccess& pool, TimePoint deadline) 
 }
 
 // `secret` and the registers precede `pool`, so that every existing pool has them (S26).
-Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint deadline) {
+// Postpones `deadline` by the transfer time of the probe.
+Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint& deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const ProbeReport report,
                            co_await RunStoreProbe(pool, settings.chunk_bytes(), deadline));
+  deadline += report.transfer_time;
   for (const std::string& warning : report.warnings) {
     GetLogger().warn("{}", warning);
   }
@@ -193,6 +195,7 @@ Task<Status> RotateSecret(PoolAccess& pool, TimePoint deadline) {
 
 Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoint deadline) {
   const bool is_read_only = options.mode == NodeMode::kReadOnly;
+  const TimePoint initial_deadline = deadline;
   const pb::Pool requested = EncodeSettings(pool, options.pool_settings);
   DEED_CO_RETURN_IF_ERROR(ValidateSettings(requested));
 
@@ -233,7 +236,8 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
                         settings->format_version());
   }
   WarnAboutIgnoredSettings(*settings, options.pool_settings);
-  OpenedPool opened{.settings = *std::move(settings)};
+  OpenedPool opened{.settings = *std::move(settings),
+                    .probe_transfer_time = deadline - initial_deadline};
   if (is_read_only) {
     CheckStoreBeforeWrites(pool);
   } else {

@@ -13,6 +13,8 @@ namespace deed {
 struct OpenedPool {
   pb::Pool settings;
   std::string peer_secret;  // Empty in kReadOnly mode.
+  // The time in which the probe of a new pool has uploaded its chunk. No timeout includes it.
+  Duration probe_transfer_time{};
 };
 
 // Reads the pool. If `options` permits it, creates a missing pool with

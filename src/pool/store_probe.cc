@@ -110,7 +110,29 @@ class Probe {
     co_return warnings;
   }
 
+  Duration transfer_time() const { return transfer_time_; }
+
  private:
+  Task<AttemptOutcome> UploadLargeObject(Cord payload) {
+    Attempt attempt =
+        Attempt::Create(large_key_, {.kind = ObjectKind::kProbe, .payload = std::move(payload)},
+                        pool_.CreateAttemptId(), TrafficClass::kBulk);
+    const auto progress = attempt.request.upload_progress = std::make_shared<UploadProgress>();
+    const TimePoint start_time = pool_.runtime.GetTime();
+    TaskScope scope(pool_.runtime);
+    const auto outcome = SpawnFuture(scope, ResolveAttempt(pool_, std::move(attempt), kNoDeadline));
+    while (!co_await outcome.Wait(std::max(deadline_ + transfer_time_, progress->GetStallTime()))) {
+      transfer_time_ = std::max(progress->GetProgressTime(), start_time) - start_time;
+      if (pool_.runtime.GetTime() >=
+          std::max(deadline_ + transfer_time_, progress->GetStallTime())) {
+        co_return Unresolved{pool_.controller->AddRepeatedError(
+            {StatusCode::kUnavailable, "the upload makes no progress"})};
+      }
+    }
+    transfer_time_ = pool_.runtime.GetTime() - start_time;
+    co_return outcome.Get();
+  }
+
   Task<Status> CheckLargeObject(uint64_t chunk_bytes) {
     std::string block;
     while (block.size() < kBodyMarginBytes) {
@@ -122,9 +144,7 @@ class Probe {
       payload.Append(shared_block);
     }
     large_key_ = objects_.CreateKey();
-    const AttemptOutcome outcome =
-        co_await CreateObject(pool_, large_key_, {.kind = ObjectKind::kProbe, .payload = payload},
-                              deadline_, TrafficClass::kBulk);
+    const AttemptOutcome outcome = co_await UploadLargeObject(payload);
     if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
       co_return GetStoreErrorKind(unresolved->cause) == StoreErrorKind::kBodyTooLarge
           ? MakeUnusableStoreError(
@@ -142,8 +162,8 @@ class Probe {
                  ? Status()
                  : Status(StatusCode::kCorrupt, "the reply holds other bytes");
     };
-    const Result<GetReply> reply =
-        co_await ReadVerified(pool_, {.key = large_key_, .range = kRange}, verify, deadline_);
+    const Result<GetReply> reply = co_await ReadVerified(
+        pool_, {.key = large_key_, .range = kRange}, verify, deadline_ + transfer_time_);
     if (reply.code() == StatusCode::kMissingObject) {
       co_return MakeStoreDefect(kReadAfterWriteCheck, "a read returned 404 for an existing key");
     }
@@ -223,6 +243,7 @@ class Probe {
   PoolAccess& pool_;
   ProbeObjects& objects_;
   TimePoint deadline_;
+  Duration transfer_time_{};
   std::string large_key_;
 };
 
@@ -244,7 +265,8 @@ Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, uint64_t chunk_bytes,
   }
 
   ProbeReport report{.passed_checks = {kConsistencyChecks.begin(), kConsistencyChecks.end()},
-                     .warnings = co_await probe.CheckListAndDelete()};
+                     .warnings = co_await probe.CheckListAndDelete(),
+                     .transfer_time = probe.transfer_time()};
   for (const RaceCheck& race : kRaces) {
     report.passed_checks.emplace_back(race.description);
   }

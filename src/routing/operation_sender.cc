@@ -1,5 +1,6 @@
 #include "routing/operation_sender.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "attempt/store_controller.h"
@@ -9,6 +10,8 @@
 
 namespace deed {
 namespace {
+
+constexpr Duration kLateLogPollInterval = 100ms;
 
 // Only the adoption of an unloaded shard waits: a takeover, a new shard and the search for a
 // remote leader add no state to the fleet's memory.
@@ -45,7 +48,12 @@ OperationSender::OperationSender(PoolAccess& pool, OwnLog& own_log, EpochTracker
       packs_(pool, references) {}
 
 Task<Result<pb::Reply>> OperationSender::SendOnce(Submission& submission, TimePoint deadline) {
-  Result<pb::Reply> reply = co_await CallLeader(submission, deadline);
+  const TimePoint start_time = runtime_.GetTime();
+  const auto share = co_await WaitInBacklog(submission, deadline);
+  Result<pb::Reply> reply = share.ok() ? co_await CallLeader(submission, deadline) : share.status();
+  if (!reply.ok() && runtime_.GetTime() >= deadline && deadline > start_time) {
+    admission_.backlog().RecordDelayedOperation();
+  }
   if (reply.ok() && reply->has_shard()) {
     const std::string name(GetNamespaceOfShard(submission.request.message.namespace_name()));
     maps_.Update(name, reply->shard().map());
@@ -107,6 +115,42 @@ Task<Result<pb::Reply>> OperationSender::AbortInAllHomes(const std::string& name
                           deadline);
 }
 
+Task<Result<std::unique_ptr<BacklogQueue::Share>>> OperationSender::WaitInBacklog(
+    const Submission& submission, TimePoint deadline) {
+  const PeerRequest& request = submission.request;
+  if (request.payload.empty()) {
+    co_return std::unique_ptr<BacklogQueue::Share>();
+  }
+  BacklogQueue& backlog = admission_.backlog();
+  // A log is first in, first out, so whatever joins a late one will delay new operations.
+  while (IsOwnLogLate() && own_log_.Find(ShardId(request.message.namespace_name())) != nullptr &&
+         runtime_.GetTime() < deadline) {
+    backlog.RecordDelayedOperation();
+    co_await SleepUntil(
+        std::min(deadline, runtime_.GetTime() + runtime_.AddJitter(kLateLogPollInterval)));
+  }
+  std::unique_ptr<BacklogQueue::Share> share;
+  if (IsOverdue(request.message.execute())) {
+    share = co_await backlog.Enter(ClassifyRequest(request.message).value_or(FlowKey()),
+                                   request.payload.size(), deadline);
+    if (runtime_.GetTime() >= deadline) {
+      co_return Status(StatusCode::kUnavailable, "timeout in the backlog of this node");
+    }
+  }
+  co_return share;
+}
+
+bool OperationSender::IsOverdue(const pb::Operation& operation) const {
+  const OperationId id{CopyBytes<16>(operation.operation_id())};
+  const uint64_t now_ms = runtime_.GetWallTimeMs();
+  return admission_.backlog().IsOverdue((now_ms - std::min(now_ms, id.GetTimestampMs())) * 1ms);
+}
+
+bool OperationSender::IsOwnLogLate() const {
+  const SessionPointer session = own_log_.GetSession();
+  return session != nullptr && admission_.backlog().IsLate(session->GetStallDuration());
+}
+
 Task<Result<pb::Reply>> OperationSender::CallLeader(Submission& submission, TimePoint deadline) {
   if (!submission.holds.empty()) {
     DEED_CO_RETURN_IF_ERROR(co_await PinReferences(submission, deadline));
@@ -161,8 +205,11 @@ std::optional<PackQueue> OperationSender::PlanPayload(Submission& submission,
                                                       const std::optional<Route>& route) {
   const pb::Operation& operation = submission.request.message.execute();
   const Cord& payload = submission.request.payload;
+  // In a log, an overdue payload would delay all later records.
   const std::optional<PackQueue> queue =
-      SelectPackQueue(operation, payload.size(), router_.GetLeaderPath(route, submission.request));
+      IsOverdue(operation) ? PackQueue::kBackground
+                           : SelectPackQueue(operation, payload.size(),
+                                             router_.GetLeaderPath(route, submission.request));
   if (!queue && !packs_.HasOperation(operation.operation_id())) {
     return std::nullopt;
   }

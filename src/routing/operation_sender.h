@@ -51,6 +51,11 @@ class OperationSender {
                                           const pb::Operation& operation, TimePoint deadline);
 
  private:
+  bool IsOverdue(const pb::Operation& operation) const;
+  bool IsOwnLogLate() const;
+  // Returns null for an operation that is not overdue.
+  Task<Result<std::unique_ptr<BacklogQueue::Share>>> WaitInBacklog(const Submission& submission,
+                                                                   TimePoint deadline);
   Task<Result<pb::Reply>> CallLeader(Submission& submission, TimePoint deadline);
   std::optional<PackQueue> PlanPayload(Submission& submission, const std::optional<Route>& route);
   Task<Status> PackPayload(Submission& submission, Task<Result<PackWriter::Location>> upload);

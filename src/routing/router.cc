@@ -12,11 +12,7 @@
 namespace deed {
 namespace {
 
-// A smaller request overtakes the large ones, or shares no queue with them.
-constexpr size_t kMinTransitSampleBytes = 4096;
 constexpr Duration kMaxPromptLatency = 500ms;
-// The credits aim at a second in the log and half a second in the network.
-constexpr Duration kMaxCongestedLatency = 2s;
 
 // S92. Call it after the last wait, during which this process may have been paused.
 Task<Status> AdmitSend(const PeerRequest& request) {
@@ -63,17 +59,10 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
   if (request.message.has_execute()) {
     window->EnterTerm(route.term);
   }
-  std::optional<CreditWindow::Credit> credit(std::in_place, window, key.kind);
-  const bool is_delayed = !credit->IsGranted() || window->credit_count() == 1;
-  if (!credit->IsGranted()) {
-    // An operation that times out in transit is sent again, so a full link would carry it twice.
-    const Duration reserve =
-        request.payload.empty() || !peers_.IsNetworkCongested()
-            ? Duration::zero()
-            : std::min(kMaxCongestedLatency, (deadline - runtime_.GetTime()) * 3 / 4);
-    if (!co_await credit->WaitUntilGranted(deadline - reserve)) {
-      credit.reset();
-      co_await SleepUntil(deadline);
+  CreditWindow::Credit credit(window, key.kind);
+  const bool is_delayed = !credit.IsGranted() || window->credit_count() == 1;
+  if (!credit.IsGranted()) {
+    if (!co_await credit.WaitUntilGranted(deadline)) {
       co_return MakeBacklogReply(key);
     }
     if (directory_.FindRoute(shard) != route) {
@@ -99,10 +88,6 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
     const Duration transit = now - send_time - reply->service_time_us() * Duration(1us);
     runtime_.RecordStage<"peer.transit">(transit);
     admission_.RecordTransit(route.address, transit, request.payload.size());
-    if (request.payload.size() >= kMinTransitSampleBytes) {
-      window->LimitByTransitDelay(transit, request.message.used_credit_count(),
-                                  *reply->mutable_grant());
-    }
     if (reply->code() == pb::Reply::OK && now - send_time < kMaxPromptLatency) {
       window->RecordSuccess();
     }

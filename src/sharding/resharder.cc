@@ -77,8 +77,8 @@ LeaderUsage Resharder::MeasureUsage(double led_load, Duration interval) {
       static_cast<double>(submission_count_ - previous_count) * (1.0s / interval);
   return {.has_standing_queue = scarcity_end_time_ > previous_end_time,
           // Throttling also slows large writes, and more logs would only add requests.
-          .are_uploads_delayed =
-              pool_.controller->IsBandwidthScarce() && !pool_.controller->writes().IsLimited(),
+          .are_uploads_delayed = pool_.controller->GetLinkState() == LinkState::kCongested &&
+                                 !pool_.controller->writes().IsLimited(),
           .total_load = led_load + kSubmissionLoad * submission_rate + kBackgroundLoad};
 }
 

@@ -109,14 +109,27 @@ Task<Result<BucketSet*>> ZonalStore::FindSet(LogId log, TimePoint deadline) {
 
 Task<Result<BucketSet*>> ZonalStore::FindDecidingSet(LogId log, TimePoint deadline) {
   // Only servers poll the configuration, and buckets that do not answer would use up `deadline`.
-  if (standard_.runtime.GetTime() >= config_expiry_time_ && config_refresh_.size() == 0) {
-    config_refresh_.Spawn(RefreshExpiredConfig());
-  }
+  StartRefreshIfExpired();
   DEED_CO_ASSIGN_OR_RETURN(BucketSet* const set, co_await FindSet(log, deadline));
   if (config_revision_ == 0) {
     co_await config_refresh_.Join(0, deadline);
   }
   co_return IsAbandoned(GetZonalSetNumber(log)) ? nullptr : set;
+}
+
+// A read without a deadline would otherwise wait for lost buckets forever.
+Task<bool> ZonalStore::WaitUntilAbandoned(uint32_t set_number) {
+  while (!IsAbandoned(set_number)) {
+    co_await Sleep(standard_.runtime, kConfigLifetime / 8);
+    StartRefreshIfExpired();
+  }
+  co_return true;
+}
+
+void ZonalStore::StartRefreshIfExpired() {
+  if (config_refresh_.size() == 0 && standard_.runtime.GetTime() >= config_expiry_time_) {
+    config_refresh_.Spawn(RefreshExpiredConfig());
+  }
 }
 
 Task<> ZonalStore::RefreshExpiredConfig() {
@@ -176,8 +189,11 @@ Task<Result<uint64_t>> ZonalStore::ReadMirroredPosition(LogId log, TimePoint dea
     ZonalBucket& bucket = *set->buckets.at(index);
     return bucket.RunWithIdentityCheck(ReadPosition(bucket, log, deadline), deadline);
   });
-  co_await positions.changed().WaitUntil(
-      [&] { return positions.CountValues() >= kZonalQuorum || positions.IsFinished(); });
+  const auto is_decided = [&] {
+    return positions.CountValues() >= kZonalQuorum || positions.IsFinished();
+  };
+  co_await Race(standard_.runtime, positions.changed().WaitUntil(is_decided),
+                WaitUntilAbandoned(GetZonalSetNumber(log)));
   if (positions.CountValues() < kZonalQuorum) {
     // A repair may have abandoned the lost buckets since the configuration was read.
     if ((co_await RefreshConfig(deadline)).ok() && IsAbandoned(GetZonalSetNumber(log))) {
@@ -212,7 +228,12 @@ Task<Result<GetReply>> ZonalStore::ReadVerified(GetRequest request,
   DEED_CO_ASSIGN_OR_RETURN(BucketSet* const set,
                            co_await FindDecidingSet(FindZonalLog(request.key).value(), deadline));
   if (set != nullptr) {
-    Result<GetReply> reply = co_await ReadFromSet(*set, request, verify, deadline);
+    const auto fail_if_abandoned = [&]() -> Task<Result<GetReply>> {
+      co_await WaitUntilAbandoned(set->description.number());
+      co_return Status(StatusCode::kMisconfigured, "the zonal buckets were abandoned");
+    };
+    Result<GetReply> reply = co_await Race(
+        standard_.runtime, ReadFromSet(*set, request, verify, deadline), fail_if_abandoned());
     // A repair may have abandoned the lost buckets since the configuration was read.
     if (reply.code() != StatusCode::kMisconfigured || !(co_await RefreshConfig(deadline)).ok() ||
         !IsAbandoned(set->description.number())) {

@@ -61,6 +61,8 @@ class ZonalStore final : public SlotRouter {
   Task<Result<GetReply>> ReadFromSet(BucketSet& set, GetRequest request,
                                      std::function<Status(const GetReply&)> verify,
                                      TimePoint deadline);
+  Task<bool> WaitUntilAbandoned(uint32_t set_number);
+  void StartRefreshIfExpired();
   Task<> RefreshExpiredConfig();
 
   PoolAccess standard_;

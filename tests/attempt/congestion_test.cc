@@ -6,8 +6,8 @@
 #include "attempt/deleter.h"
 #include "attempt/reader.h"
 #include "attempt/register.h"
-#include "attempt/retry_budget.h"
 #include "attempt/store_controller.h"
+#include "flow/redundancy_budget.h"
 #include "runtime/combinators.h"
 #include "tests/attempt/store_fixture.h"
 
@@ -145,6 +145,25 @@ TEST_F(CongestionTest, ExcessReadsAreOverloadedAndTheOthersSucceed) {
   EXPECT_EQ(counts[StatusCode::kOk] + counts[StatusCode::kOverloaded], 5000);
 }
 
+TEST_F(CongestionTest, ThrottledKeyRangeDelaysNoOther) {
+  for (const char* key : {"blobs/a", "blobs/b"}) {
+    ASSERT_TRUE(server_.objects().Overwrite(key, Cord("bytes")).ok());
+  }
+  server_.SetFaults(
+      {{.key_prefix = "blobs/a", .methods = {StoreMethod::kGet}, .max_requests_per_second = 20}});
+  TaskScope scope(first_.runtime);
+  std::vector<Future<Result<GetReply>>> replies;
+  for (int index = 0; index < 1000; ++index) {
+    SpawnFuture(scope, ReadObject("blobs/a", 2s));
+    replies.push_back(SpawnFuture(scope, ReadObject("blobs/b", 500ms)));
+    scheduler_.RunFor(10ms);
+  }
+  EXPECT_TRUE(controller_.SelectReadLimiter("blobs/a", TrafficClass::kBulk).IsLimited());
+  EXPECT_FALSE(controller_.reads().IsLimited());
+  first_.runtime.Run(scope.Join());
+  EXPECT_TRUE(std::ranges::all_of(replies, [](const auto& reply) { return reply.Get().ok(); }));
+}
+
 TEST_F(CongestionTest, ReadRecoversSoonAfterItsRepliesWereLost) {
   ASSERT_EQ(WriteObjects(1), 1);
   server_.SetFaults({{.methods = {StoreMethod::kGet}, .drop_reply = 1}});
@@ -185,19 +204,38 @@ TEST_F(CongestionTest, StalledWritesSendFewBytesAndRecoverTogether) {
   EXPECT_LE(server_.GetCounters().uploaded_bytes, 2 * kWriteCount * kSizeBytes);
 }
 
-TEST(RetryBudgetTest, SmallRequestsDoNotPayForLargeCopies) {
+TEST(RedundancyBudgetTest, SmallRequestsDoNotPayForLargeCopies) {
   constexpr size_t kLargeBytes = size_t{1} << 20;
-  RetryBudget budget(8);
+  const FlowTuning tuning;
+  RedundancyBudget budget(tuning);
   size_t first_bytes = 0;
   size_t copied_bytes = 0;
   for (int index = 0; index < 16'000; ++index) {
     const size_t size_bytes = index % 16 == 0 ? kLargeBytes : 100;
-    budget.RecordFirstTransmission(size_bytes);
+    budget.RecordAnswer(size_bytes);
     first_bytes += size_bytes;
-    copied_bytes += size_bytes == kLargeBytes && budget.TryWithdraw(size_bytes) ? size_bytes : 0;
+    copied_bytes += size_bytes == kLargeBytes &&
+                            budget.TrySpend({}, RedundancyBudget::Purpose::kHedge, size_bytes)
+                        ? size_bytes
+                        : 0;
   }
   EXPECT_GE(copied_bytes, first_bytes / 8);
   EXPECT_LE(copied_bytes, (first_bytes / 8) + (9 * kLargeBytes));
+}
+
+TEST(RedundancyBudgetTest, EachPurposeLeavesRequestsForTheLaterOnes) {
+  using enum RedundancyBudget::Purpose;
+  const FlowTuning tuning;
+  RedundancyBudget budget(tuning);
+  std::vector<int> counts;
+  for (const RedundancyBudget::Purpose purpose : {kHedge, kOverdueBulk, kOverdueControl}) {
+    for (counts.push_back(0); budget.TrySpend({}, purpose, 0);) {
+      ++counts.back();
+    }
+  }
+  EXPECT_THAT(counts, testing::ElementsAre(24, 8, 32));
+  EXPECT_FALSE(budget.TrySpend(TimePoint(1min), kHedge, 0));
+  EXPECT_TRUE(budget.TrySpend(TimePoint(1min), kOverdueBulk, 0));
 }
 
 TEST_F(CongestionTest, TransfersOnASlowLinkAreSentOnce) {
@@ -206,7 +244,7 @@ TEST_F(CongestionTest, TransfersOnASlowLinkAreSentOnce) {
   server_.SetFaults({{.client_bytes_per_second = 512 << 10}});
   EXPECT_EQ(WriteObjects(kObjectCount, kObjectBytes, TrafficClass::kBulk), kObjectCount);
   EXPECT_LE(GetRequestCount(StoreMethod::kPut), kObjectCount * 11 / 10);
-  EXPECT_TRUE(controller_.IsBandwidthScarce());
+  EXPECT_EQ(controller_.GetLinkState(), LinkState::kCongested);
 
   const uint64_t initial_request_count = GetRequestCount(StoreMethod::kGet);
   const auto read = [&](size_t index) -> Task<Status> {

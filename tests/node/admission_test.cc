@@ -9,7 +9,7 @@ namespace {
 
 using ::testing::ElementsAre;
 
-const AdmissionTuning kTuning;
+const FlowTuning kTuning;
 constexpr TimePoint kStartTime{1000s};
 
 bool IsNeverBlocked(const FlowKey& /*key*/) { return false; }
@@ -164,15 +164,6 @@ TEST_F(CreditWindowTest, UnusedCreditPassesToTheNextWaiter) {
   EXPECT_TRUE(credits.back().IsGranted());
   EXPECT_EQ(window->used_count(), 1);
   EXPECT_EQ(drain_count, 1);
-}
-
-TEST_F(CreditWindowTest, StandingTransitDelayHalvesTheCredits) {
-  pb::Grant grant = CreateGrant(201, pb::Grant::NONE);
-  window->LimitByTransitDelay(1s, 100, grant);
-  EXPECT_EQ(grant.reason(), pb::Grant::NONE);
-  scheduler.RunFor(200ms);
-  window->LimitByTransitDelay(1s, 100, grant);
-  EXPECT_EQ(grant.credit_count(), 51);
 }
 
 class ClientAdmissionTest : public ::testing::Test {

@@ -1,7 +1,7 @@
 // The choice between an inline payload and a pack, and the limits of packs.
 #include <fmt/core.h>
 
-#include "peer/path_monitor.h"
+#include "flow/path_monitor.h"
 #include "routing/pack_writer.h"
 #include "tests/node/cluster_fixture.h"
 

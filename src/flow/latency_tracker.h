@@ -37,7 +37,7 @@ class LatencyTracker {
   Duration early_hedge_delay_;
 };
 
-// Returns a bound on the time for which a reply to one request is awaited.
-Duration GetRequestTimeout(size_t transferred_bytes);
+// Returns the time that one connection to S3 needs for `size_bytes`, at about 100 MB/s.
+Duration GetTransferTime(size_t size_bytes);
 
 }  // namespace deed

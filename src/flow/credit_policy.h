@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "peer/admission_tuning.h"
+#include "flow/flow_tuning.h"
 
 namespace deed {
 
@@ -35,7 +35,7 @@ inline uint64_t ComputeCreditCount(uint64_t used_count, double factor) {
 // none.
 class InlineLimit {
  public:
-  InlineLimit(const AdmissionTuning& tuning, TimePoint now)
+  InlineLimit(const FlowTuning& tuning, TimePoint now)
       : tuning_(tuning), interval_start_time_(now) {}
 
   void RecordOperation(bool is_delayed, TimePoint now) {
@@ -57,7 +57,7 @@ class InlineLimit {
   }
 
  private:
-  const AdmissionTuning& tuning_;
+  const FlowTuning& tuning_;
   const double min_bytes_ = static_cast<double>(tuning_.min_inline_limit_bytes);
   const double max_bytes_ = static_cast<double>(tuning_.max_inline_limit_bytes);
   double limit_bytes_ = max_bytes_;

@@ -1,4 +1,4 @@
-#include "attempt/latency_tracker.h"
+#include "flow/latency_tracker.h"
 
 #include <algorithm>
 #include <span>
@@ -9,9 +9,6 @@ namespace {
 constexpr size_t kSamplesPerUpdate = 8;
 // Scheduling noise alone must not trigger hedges against a local store.
 constexpr Duration kMinHedgeDelay = 15ms;
-
-// One connection to S3 moves about 100 MB/s.
-Duration GetTransferTime(size_t bytes) { return Duration(10) * static_cast<int64_t>(bytes); }
 
 }  // namespace
 
@@ -37,8 +34,8 @@ Duration LatencyTracker::GetEarlyHedgeDelay(size_t transferred_bytes) const {
   return std::max(early_hedge_delay_, kMinHedgeDelay) + GetTransferTime(transferred_bytes);
 }
 
-Duration GetRequestTimeout(size_t transferred_bytes) {
-  return 10s + 200 * GetTransferTime(transferred_bytes);
+Duration GetTransferTime(size_t size_bytes) {
+  return Duration(10) * static_cast<int64_t>(size_bytes);
 }
 
 }  // namespace deed

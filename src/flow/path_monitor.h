@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "peer/standing_delay.h"
+#include "flow/standing_delay.h"
 
 namespace deed {
 

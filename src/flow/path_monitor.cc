@@ -1,4 +1,4 @@
-#include "peer/path_monitor.h"
+#include "flow/path_monitor.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "attempt/rate_controller.h"
+#include "flow/rate_controller.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "flow/link_state.h"
+#include "runtime/runtime.h"
+
+namespace deed {
+
+// The constants of a node's flow control. See NodeTuning and journal/flow-control.md.
+struct FlowTuning {
+  // --- Queues and credits; see journal/admission.md.
+
+  // A queue is standing once its delay has exceeded `target_delay` for `interval` (CoDel).
+  Duration target_delay = 25ms;
+  Duration interval = 100ms;
+
+  // The requests that start in one iteration of the event loop. More amortize the iteration's
+  // system calls; fewer shorten each step of the running requests.
+  size_t client_requests_per_round = 8;
+  size_t leader_requests_per_round = 32;
+  // The node is saturated while it needs longer than this to start the queued requests of clients.
+  Duration max_client_queue_delay = 300ms;
+
+  // The requests that a node may have in flight to one namespace before a reply states its credits.
+  size_t initial_credit_count = 1024;
+
+  // The range of the InlineLimit. A payload below it costs its leader less than the rest of the
+  // operation does.
+  uint64_t max_inline_limit_bytes = uint64_t{1} << 20;
+  uint64_t min_inline_limit_bytes = uint64_t{32} << 10;
+  // The share of operations that queue at a leader with such a limit.
+  double target_delayed_fraction = 0.05;
+  // A leader that has executed no request within this time has had an outage.
+  Duration max_transit_delay = 500ms;
+  // The target of the time for which a segment waits for a full link to the store.
+  Duration target_log_delay = 2s;
+  // Every path to a leader counts as at least this loaded, so that payloads use packs.
+  LinkState min_path_state = LinkState::kSpare;
+
+  // --- LinkMonitor.
+
+  // A small call that takes this much longer than the fastest one has met a queue. It is above the
+  // difference between the round trips within a zone and between zones.
+  Duration max_queue_delay = 5ms;
+  Duration min_transit_lifetime = 60s;
+  // Such a call multiplies the headroom by the factor, and time and the other calls raise it. If
+  // one call a second and 3% of all calls are delayed, as by a busy thread, it settles at 0.25.
+  double headroom_decrease_factor = 0.8;
+  double headroom_per_second = 1.0 / 16;
+  double headroom_per_timely_call = 0.0015;
+  double min_spare_headroom = 0.25;
+  // A write of this size is slow if it takes twice as long as small requests and its size explain.
+  size_t min_large_request_bytes = size_t{128} << 10;
+  // The link is congested while the slow writes outnumber the others by this count.
+  int min_slow_write_count = 6;
+  Duration large_write_lifetime = 5s;
+  // Scheduling noise alone must not look like a full link to a local store.
+  Duration min_base_latency = 20ms;
+  // Far beyond the latency tail of a brownout.
+  Duration min_late_duration = 2s;
+
+  // --- RedundancyBudget.
+
+  // The redundant requests and bytes that one answered request or byte pays for.
+  double redundant_fraction = 0.125;
+  // The bytes of copies that one segment pays for in addition, at the full headroom.
+  size_t max_headroom_bytes = size_t{4} << 20;
+  size_t max_balance_bytes = size_t{2} << 20;    // Repeated segments leave half of it.
+  size_t max_free_copy_bytes = size_t{4} << 10;  // Such a copy costs only its request.
+  // The requests that hedges may take at once, and the further ones for overdue requests.
+  double max_hedge_burst = 24;
+  double extra_bulk_burst = 8;
+  double extra_control_burst = 40;
+  // In requests. It lets the largest write be sent again within seconds.
+  size_t max_overdue_copy_cost = 8;
+  // These copies find the end of an outage.
+  double overdue_copies_per_second = 4;
+
+  // --- BacklogLimit.
+
+  // The target latency of an overdue operation, in store writes without a queue.
+  double backlog_latency_factor = 3;
+  size_t min_backlog_bytes = size_t{256} << 10;
+  size_t operation_cost_bytes = size_t{4} << 10;  // In addition to its payload.
+  // A node expects overdue operations for this long after the last timeout.
+  Duration backlog_lifetime = 30s;
+};
+
+}  // namespace deed

@@ -1,0 +1,83 @@
+#include "flow/link_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace deed {
+
+void LinkMonitor::RecordTransit(TimePoint now, Duration transit) {
+  if (now >= min_transit_expiry_time_) {
+    previous_min_transit_ = std::exchange(min_transit_, transit);
+    min_transit_expiry_time_ = now + tuning_.min_transit_lifetime;
+  }
+  min_transit_ = std::min(min_transit_, transit);
+  if (transit <= std::min(min_transit_, previous_min_transit_) + tuning_.max_queue_delay) {
+    headroom_ += tuning_.headroom_per_timely_call;
+  } else if (now >= decrease_time_ + tuning_.max_queue_delay) {
+    headroom_ = GetTransitHeadroom(now) * tuning_.headroom_decrease_factor;
+    decrease_time_ = now;
+  }
+}
+
+void LinkMonitor::RecordWrite(TimePoint now, Duration latency, size_t size_bytes) {
+  if (size_bytes < tuning_.min_large_request_bytes) {
+    small_writes_.Record(latency, size_bytes);
+    return;
+  }
+  const Duration base_latency = GetBaseLatency();
+  const Duration delay = latency - GetTransferTime(size_bytes) - base_latency;
+  const bool is_slow = delay > base_latency;
+  slow_write_count_ =
+      std::clamp(slow_write_count_ + (is_slow ? 1 : -1), 0, 2 * tuning_.min_slow_write_count);
+  if (is_slow) {
+    delay_seconds_per_byte_ =
+        std::lerp(delay_seconds_per_byte_, delay / ((1.0 * 1s) * size_bytes), 0.5);
+  }
+  large_write_expiry_time_ = now + latency + tuning_.large_write_lifetime;
+}
+
+void LinkMonitor::RecordRead(Duration latency, size_t size_bytes) {
+  if (size_bytes < tuning_.min_large_request_bytes) {
+    small_reads_.Record(latency, size_bytes);
+  }
+}
+
+void LinkMonitor::RecordLateSegment(TimePoint now) {
+  headroom_ = 0;
+  decrease_time_ = now;
+}
+
+LinkState LinkMonitor::GetState(TimePoint now) const {
+  if (AreWritesSlow(now)) {
+    return LinkState::kCongested;
+  }
+  return GetTransitHeadroom(now) < tuning_.min_spare_headroom ? LinkState::kBusy
+                                                              : LinkState::kSpare;
+}
+
+double LinkMonitor::GetHeadroom(TimePoint now) const {
+  return GetState(now) == LinkState::kCongested ? 0 : GetTransitHeadroom(now);
+}
+
+// Small writes may be rare, so reads stand in for them. On S3 they take 0.4 times as long.
+Duration LinkMonitor::GetBaseLatency() const {
+  return std::max({small_writes_.median(), 3 * small_reads_.median(), tuning_.min_base_latency});
+}
+
+Duration LinkMonitor::EstimateQueueDelay(TimePoint now, size_t size_bytes) const {
+  return AreWritesSlow(now)
+             ? std::chrono::ceil<Duration>(delay_seconds_per_byte_ * (1.0 * 1s) * size_bytes)
+             : Duration::zero();
+}
+
+bool LinkMonitor::AreWritesSlow(TimePoint now) const {
+  return now < large_write_expiry_time_ && slow_write_count_ >= tuning_.min_slow_write_count;
+}
+
+double LinkMonitor::GetTransitHeadroom(TimePoint now) const {
+  return std::min(
+      1.0, headroom_ + (tuning_.headroom_per_second * ((now - decrease_time_) / (1.0 * 1s))));
+}
+
+}  // namespace deed
