@@ -1,4 +1,4 @@
-# Hedges multiply small segments behind a slow proxy (open)
+# Hedges multiply small segments behind a slow proxy
 
 **Found by** the model-run `test_final` test of 2027-01-09, on commit e073fb6.
 
@@ -9,4 +9,6 @@
 
 **Attempt.** An initial window of 1 MiB left 3.9 and 6.3 times the bytes, and failed `test_commits_of_many_small_parts_finish`.
 
-**Test.** The script of this name, which is expected to fail.
+**Fix.** The hedge delay includes the measured delay per byte, and doubles while read-backs find no object. The import uploaded 1.8 times its bytes in 6 s.
+
+**Test.** The script of this name.

@@ -1,4 +1,4 @@
-# Many small commits block a takeover at 120 KB/s (open)
+# Many small commits block a takeover at 120 KB/s
 
 **Found by** the model-run `test_fixes3` test of 2027-01-09, on commit 573b3c9.
 
@@ -8,4 +8,6 @@
 
 **Attempt.** [A limit on the read-ahead](small_segments_block_slow_takeover.md) fixed a simulated log of 600 segments, but not this case.
 
-**Test.** The script of this name, which is expected to fail.
+**Fix.** Every read tracks its progress. The takeover took 18 s.
+
+**Test.** The script of this name.
