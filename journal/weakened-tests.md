@@ -174,3 +174,13 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | The row workload reports an `expired` within the retention period or the lease | Stricter | It accepted each one. |
 | Outcomes of operations that began beside an older node are compared without `sequence` | Equal | 0.4.0 does not return that field. |
 | No restore with `allow_empty` is sent while an older node runs | Equal | 0.4.0 rejects that field, which failed the upgrade mode. |
+
+## Catalog runs
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `ScannedSnapshotEndsWithTheNamesThatChangedDuringTheScan`, `TermThatBeganPartialIsUnloadedOnlyAfterItsSnapshot` and `TheRootAndTheChildrenOfAPartlySplitNamespaceIssueDisjointIndexes` are deleted, with seven mutants and one mutant of `unloading.pml` | Weaker for old data | Their mechanisms are deleted. No seed now has a continuation or a mixed generation, which format 3 may have stored. `AnIncompleteJoinOfFormat3IsFinished` covers the latter. |
+| `SuccessorCommitsBeforeItHasReadAllParts` counts the reads of runs | Equal | It counted those of a partial leader. |
+| The two other tests of splits in steps use runs, and the large table must be joined again | Equal | They keep their limit on the latency. Joins have no size limit now. |
+| The view oracle accepts a reference in another shard, for a part that has left in a run | Equal | That shard retains it (S117). Two mutants check this. |
+| `property_test` draws the mutation types below `CONDITIONAL_DROP` | Equal | These are the same types as before the new ones were added. |

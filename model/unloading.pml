@@ -1,5 +1,5 @@
 /*
- * One namespace whose terms are unloaded (S36), or are checkpointed without a snapshot (S38).
+ * One namespace whose terms are unloaded (S36).
  *
  * Properties: a successor and a reader of the store get every acknowledged commit, and the state that the binding
  * needs is always stored.
@@ -8,7 +8,6 @@
  *
  * Abstractions:
  *   - Each term has a log of its own. log.pml covers slots, seals and logs with several terms.
- *   - A checkpoint without a snapshot stores the same as the segments of its term, so it is not a step.
  *   - An overwrite of a register is one step, which may come at any time after the steps that it follows. That covers
  *     pauses and late writes, because a conflict makes the writer evaluate its edit again.
  */
@@ -36,11 +35,7 @@ byte snapshot_stored_terms;          /* their leaders have seen their snapshot i
 #define is_serving(term) ((term) == last_term && !is_unloaded(term) && !(ended_terms & BIT(term)))
 #define has_snapshot(term) (snapshot_terms & ~forgotten_terms & BIT(term))
 
-#ifdef MUTANT_CONTINUATION_DROPS_PREDECESSORS
-#define may_drop_predecessors(term) ((term) <= last_term && !is_unloaded(term))
-#else
 #define may_drop_predecessors(term) (snapshot_terms & BIT(term))
-#endif
 
 #ifdef MUTANT_SNAPSHOT_BEFORE_RELEASE
 #define may_store_snapshot(term) (marker_term == (term))

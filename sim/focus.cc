@@ -122,7 +122,6 @@ void FocusOnBackgroundWork(RandomSource& random, Settings& settings) {
 void FocusOnSteps(RandomSource& random, Settings& settings) {
   for (NodeConfig& node : settings.nodes) {
     node.tuning.leader.max_parts_per_change = static_cast<int>(random.DrawInteger(1, 2));
-    node.tuning.leader.parts_per_capture_step = 1;
     node.runtime.slow_step_probability = 1;
     node.runtime.max_slow_step_duration = 50ms;
   }

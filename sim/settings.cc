@@ -55,7 +55,6 @@ LogOptions DrawLogOptions(RandomSource& random) {
   VarySize(random, log.checkpoint_object_bytes, 16, 8192);
   VarySize(random, log.section_bytes, 32, 4096);
   log.section_cost_bytes = random.DrawSize(1, 1024);
-  VarySize(random, log.min_summarized_bytes, 64, 4096);
   VaryDuration(random, log.busy_head_poll_interval, 100ms, 3s);
   VaryDuration(random, log.idle_head_poll_interval, 500ms, 5s);
   return log;
@@ -104,7 +103,6 @@ ShardingTuning DrawShardingTuning(RandomSource& random) {
   tuning.target_fraction = random.DrawLogUniform(0.15, 0.5);
   tuning.min_split_interval = tuning.load_interval;
   tuning.max_shards_per_server = 4;
-  VarySize(random, tuning.max_step_bytes, 200, 8000);
   return tuning;
 }
 
@@ -168,7 +166,6 @@ NodeTuning DrawTuning(RandomSource& random) {
   VaryDuration(random, tuning.placement.move_timeout, 1ms, 2s);
   VaryDuration(random, tuning.leader.maintenance_interval, 50ms, 500ms);
   VaryDuration(random, tuning.leader.adoption_checkpoint_delay, 1ms, 5s);
-  VarySize(random, tuning.leader.parts_per_capture_step, 1, 8);
   VarySize(random, tuning.leader.min_offloaded_part_count, 1, 16);
   tuning.store_monitor = {.interval = random.DrawDuration(10s, 40s), .timeout = 1s};
   tuning.repack = {.min_delay = random.DrawDuration(50ms, 2s),

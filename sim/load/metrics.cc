@@ -211,8 +211,7 @@ class MetricBuilder {
     metrics_["seals"] = GetIncrease("sealed_logs");
     metrics_["seal_objects"] = GetIncrease("log.seals_created");
     metrics_["leader_moves"] = GetIncrease("node.terms_bound");
-    metrics_["reshard_steps"] = GetIncrease("shard.splits") + GetIncrease("shard.joins") +
-                                GetIncrease("shard.further_steps");
+    metrics_["reshard_steps"] = GetIncrease("shard.splits") + GetIncrease("shard.joins");
     metrics_["failed_reshards"] = GetIncrease("shard.failed_reshards");
     metrics_["write_limit_ratio"] =
         GetRate("writes", fault_) / parameters_.ScaleLimit(parameters_.bucket_writes_per_second);

@@ -3,8 +3,6 @@
 namespace deed {
 namespace {
 
-// It covers a page of a listing.
-constexpr uint64_t kMinCatalogReadAheadBytes = uint64_t{192} << 10;
 constexpr uint64_t kScanReadAheadBytes = uint64_t{8} << 20;
 
 }  // namespace
@@ -40,7 +38,7 @@ void BlockSet::RecordMalformedRun(const pb::CatalogRun& run) {
 }
 
 uint64_t BlockSet::GetReadAheadBytes() const {
-  return is_for_scan_ ? kScanReadAheadBytes : kMinCatalogReadAheadBytes + pinned_bytes_;
+  return is_for_scan_ ? kScanReadAheadBytes : expected_bytes_ + pinned_bytes_;
 }
 
 void BlockSet::PinBlock(const MissingBlock& missing, CatalogBlock block) {

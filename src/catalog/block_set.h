@@ -38,6 +38,9 @@ class BlockSet {
 
   void RecordMalformedRun(const pb::CatalogRun& run);
 
+  // Announces a search that needs about this many stored bytes.
+  void ExpectScanBytes(uint64_t size_bytes) { expected_bytes_ = size_bytes; }
+
   // Grows with the pinned blocks, so a long search is repeated a logarithmic number of times.
   uint64_t GetReadAheadBytes() const;
 
@@ -59,6 +62,7 @@ class BlockSet {
   bool is_for_scan_ = false;
   absl::flat_hash_map<CatalogBlockId, CatalogBlock> pinned_blocks_;
   uint64_t pinned_bytes_ = 0;  // As stored.
+  uint64_t expected_bytes_ = uint64_t{256} << 10;
   MissingBlocks missing_blocks_;
   std::set<CatalogBlockId> absent_index_ids_;
   std::string malformed_key_;

@@ -19,6 +19,9 @@ namespace {
 
 using List = pb::Request::List;
 
+// Twice the usual size, so that one round of reads covers a page.
+constexpr uint64_t kStoredBytesPerListedPart = 160;
+
 void CopyWithoutLocations(const PartFields& part, bool includes_attributes, pb::Part& copy) {
   if (includes_attributes) {  // They are serialized as fields of a Part.
     DEED_CHECK(
@@ -55,6 +58,8 @@ size_t CountEntries(const pb::Reply& page) {
 std::string ScanBoundParts(const PartTable& table, const FormerTables& former, const List& list,
                            uint64_t max_index, bool has_view, BlockSet& blocks, pb::Reply& reply) {
   const std::string& start = std::max(list.start_after(), list.scan_after());
+  blocks.ExpectScanBytes(std::min<uint64_t>(list.limit(), kMaxListLimit) *
+                         kStoredBytesPerListedPart);
   PositionCursor cursor(
       table, former.tables,
       {list.prefix(), max_index, list.has_max_time_ms() ? list.max_time_ms() : UINT64_MAX,

@@ -28,18 +28,6 @@ void AddLookupEntry(const std::string& name, const SerializedPart* known_part,
   }
 }
 
-std::optional<std::vector<std::string>> GetResolvedNames(const pb::Request& request) {
-  if (!request.has_lookup()) {
-    return request.has_resolve() ? std::optional(std::vector{request.resolve().name()})
-                                 : std::nullopt;
-  }
-  std::vector<std::string> names;
-  for (const pb::LookupRequest::Entry& entry : request.lookup().entries()) {
-    names.push_back(entry.name());
-  }
-  return names;
-}
-
 pb::Reply AnswerLookup(const NamespaceState& state, const ShardControl& control,
                        const pb::LookupRequest& lookup, BlockSet& blocks) {
   if (lookup.entries_size() > kMaxLookupNameCount) {

@@ -15,9 +15,6 @@ inline constexpr int kMaxLookupNameCount = 256;
 void AddLookupEntry(const std::string& name, const SerializedPart* known_part,
                     pb::LookupRequest& lookup);
 
-// Returns nullopt unless `request` is a resolve or a lookup.
-std::optional<std::vector<std::string>> GetResolvedNames(const pb::Request& request);
-
 // Returns one result for each entry. `control` is that of `state`.
 pb::Reply AnswerLookup(const NamespaceState& state, const ShardControl& control,
                        const pb::LookupRequest& lookup, BlockSet& blocks);

@@ -97,36 +97,19 @@ Status NamespaceState::LoadPiece(DecodedPiece decoded) {
   return {};
 }
 
-void NamespaceState::AdoptParts(NamespaceState base, const std::set<std::string>& changed_names) {
-  BlockSet blocks;  // A partial state has no runs.
-  for (const std::string& name : changed_names) {
-    base.UnbindPart(name);
-    if (PartPointer part = parts_.FindBoundOrDropped(name, blocks)) {
-      DEED_CHECK(base.BindPart(std::move(part)).ok());
-    }
-  }
-  base.parts_.set_erasure(parts_.erasure().value_or(ErasureState()));
-  parts_ = std::move(base.parts_);
-  operation_index_ = std::move(base.operation_index_);
-  expiry_index_ = std::move(base.expiry_index_);
-}
-
 NamespaceSnapshot NamespaceState::TakeSnapshot() const {
-  NamespaceSnapshot snapshot = TakeSnapshotWithoutParts();
+  std::vector<PartPointer> resident_parts;
   for (const PartMap* map : {&parts(), &dropped_parts()}) {
     const auto values = std::views::values(*map);
-    snapshot.parts.insert(snapshot.parts.end(), values.begin(), values.end());
+    resident_parts.insert(resident_parts.end(), values.begin(), values.end());
   }
-  return snapshot;
-}
-
-NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
   std::vector<pb::Shadow> shadows;
   for (const auto& [name, shadow] : parts_.shadows()) {
     shadows.push_back(shadow.Encode(name));
   }
   return {.last_index = last_index_,
           .horizon = horizon_,
+          .parts = std::move(resident_parts),
           .receipts = receipts_.TakeSnapshot(),
           .replaced_versions = replaced_versions_,
           .lineage = lineage_.message(),
@@ -138,14 +121,6 @@ NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
           .erasure = parts_.erasure(),
           .catalog_runs = parts_.runs().GetRuns(),
           .shadows = std::move(shadows)};
-}
-
-NamespaceSnapshot NamespaceState::TakeSummary() const {
-  NamespaceSnapshot summary = TakeSnapshotWithoutParts();
-  const auto internal_parts = std::views::values(
-      std::ranges::subrange(parts().begin(), parts().lower_bound(kRetainedPrefix)));
-  summary.parts.assign(internal_parts.begin(), internal_parts.end());
-  return summary;
 }
 
 uint64_t NamespaceState::GetMinExpiryTimeMs() const {

@@ -69,14 +69,7 @@ class NamespaceState {
   // Applies a piece of an encoded snapshot or net change. Pieces are loaded in order.
   Status LoadPiece(DecodedPiece decoded);
 
-  // Takes the parts of `base`, except that it keeps its own for `changed_names`. Requires that both
-  // have the same drop list.
-  void AdoptParts(NamespaceState base, const std::set<std::string>& changed_names);
-
   NamespaceSnapshot TakeSnapshot() const;
-  NamespaceSnapshot TakeSnapshotWithoutParts() const;
-  // Of the parts, it has only the internal ones that a leader needs from the start (S38).
-  NamespaceSnapshot TakeSummary() const;
 
   void CompressReceipts() { receipts_.CompressRecent(); }
   // See ReceiptTable::CompleteSlot.

@@ -155,7 +155,6 @@ pb::Reply OutcomeSearch::AnswerWithoutReceipt(const NamespaceState& state) {
   const bool is_below_horizon = is_id_from_key_run_ || min_time_ms < horizon_ms;
   if (is_below_horizon || min_time_ms < horizon.revoked_horizon_ms()) {
     // The receipt may have been dropped. A part that the operation bound still proves its commit.
-    has_searched_parts_ = true;
     if (std::optional<pb::Receipt> receipt =
             FindLiveParts(state, operation_, ViewBytes(id_.bytes), blocks_)) {
       return MakeReceiptReply(*std::move(receipt));

@@ -45,8 +45,6 @@ class OutcomeSearch {
   const std::vector<ReceiptRunPointer>& pending_runs() const { return pending_runs_; }
   BlockSet& blocks() { return blocks_; }
   bool has_missing_run() const { return has_missing_run_; }
-  // An answer has depended on all parts of the state.
-  bool has_searched_parts() const { return has_searched_parts_; }
 
  private:
   enum class RunResult { kSearched, kMissing };
@@ -63,7 +61,6 @@ class OutcomeSearch {
   std::vector<ReceiptRunPointer> pending_runs_;
   std::map<RunLocation, RunResult> run_results_;
   bool has_missing_run_ = false;
-  bool has_searched_parts_ = false;
   std::optional<pb::Receipt> archived_receipt_;
   BlockSet blocks_;
 };

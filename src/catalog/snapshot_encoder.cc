@@ -76,7 +76,7 @@ std::string SnapshotEncoder::EncodePiece(size_t target_bytes) {
     }
     piece = header.SerializeAsString();
   }
-  const size_t first_index = piece_index_ = entry_index_;
+  const size_t first_index = entry_index_;
   size_t list_end = 0;
   const auto append_list = [&](int field_number, const auto& list) {
     const size_t list_begin = std::exchange(list_end, list_end + list.size());
@@ -100,15 +100,6 @@ std::string SnapshotEncoder::EncodePiece(size_t target_bytes) {
   append_list(Piece::kReplacedVersionsFieldNumber, snapshot_.replaced_versions);
   is_finished_ = entry_index_ == list_end;
   return piece;
-}
-
-void SnapshotEncoder::VisitPieceNames(absl::FunctionRef<void(std::string_view)> visit) const {
-  const size_t removed_count = snapshot_.removed_names.size();
-  const size_t end_index = std::min(entry_index_, removed_count + snapshot_.parts.size());
-  for (size_t index = piece_index_; index < end_index; ++index) {
-    visit(index < removed_count ? snapshot_.removed_names[index]
-                                : snapshot_.parts[index - removed_count]->name());
-  }
 }
 
 }  // namespace deed

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <cstddef>
 #include <string>
 #include <string_view>
@@ -20,15 +18,11 @@ class SnapshotEncoder {
   // the encoder is not finished.
   std::string EncodePiece(size_t target_bytes);
 
-  // Calls `visit` for each name that the latest piece binds or unbinds.
-  void VisitPieceNames(absl::FunctionRef<void(std::string_view)> visit) const;
-
   bool is_finished() const { return is_finished_; }
 
  private:
   NamespaceSnapshot snapshot_;
   size_t entry_index_ = 0;  // Counted over all lists of `snapshot_`.
-  size_t piece_index_ = 0;  // Of the first entry of the latest piece.
   bool is_finished_ = false;
 };
 

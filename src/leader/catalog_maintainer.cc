@@ -83,8 +83,8 @@ void CatalogMaintainer::StartDueWork() {
   std::vector<ShardLeaderPointer> flushed_shards;
   std::erase_if(session->catalog_shards(), [&](const ShardId& id) {
     const ShardLeaderPointer shard = session->Find(id);
-    if (shard == nullptr || shard->is_partial()) {
-      return true;  // Its adoption or the end of its load enters it again.
+    if (shard == nullptr) {
+      return true;  // Its adoption enters it again.
     }
     if (mode_ == NodeMode::kServer && !std::exchange(shard->catalog_work().has_prefetched, true)) {
       prefetches_.Spawn(ReportFailure(PrefetchIndexes(shard)));
@@ -193,9 +193,8 @@ Task<Status> CatalogMaintainer::FlushShards(SessionPointer session,
   };
   DEED_CO_RETURN_IF_ERROR(co_await session->WaitUntilIdle(kNoDeadline));
   std::erase_if(shards, [&](const ShardLeaderPointer& shard) {
-    return session->Find(shard->id()) != shard || shard->is_partial() ||
-           shard->catalog_work().is_flushing || shard->control().IsResharding() ||
-           shard->state().part_table().flushable_bytes() == 0;
+    return session->Find(shard->id()) != shard || shard->catalog_work().is_flushing ||
+           shard->control().IsResharding() || shard->state().part_table().flushable_bytes() == 0;
   });
   auto jobs = std::make_shared<std::vector<Job>>();
   for (const ShardLeaderPointer& shard : shards) {

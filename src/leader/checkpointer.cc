@@ -1,7 +1,6 @@
 #include "leader/checkpointer.h"
 
 #include <algorithm>
-#include <cmath>
 #include <ranges>
 #include <tuple>
 #include <utility>
@@ -11,13 +10,13 @@
 #include "base/logging.h"
 #include "log/checkpoint_verification.h"
 #include "pool/binding.h"
-#include "replica/part_scan.h"
 #include "runtime/combinators.h"
 
 namespace deed {
 namespace {
 
 constexpr Duration kBindingTimeout = 5s;
+constexpr size_t kMinPrunedCount = 256;
 constexpr size_t kTypicalChangeBytes = 512;
 // Encoding a block of receipts takes as long as encoding this many parts.
 constexpr size_t kPartsPerReceiptBlock = 8;
@@ -67,15 +66,12 @@ Task<bool> Checkpointer::DetectDamage(TimePoint deadline) {
 }
 
 bool Checkpointer::IsRewriteDue() const {
-  // The memory of a partial shard does not suffice for a rewrite.
   return GetOldestRetainedNumber(latest_) <
-             std::max(min_intact_number_, session_.head().value().min_checkpoint_number()) &&
-         std::ranges::none_of(std::views::values(listed_terms_), &ShardLeader::is_partial);
+         std::max(min_intact_number_, session_.head().value().min_checkpoint_number());
 }
 
 Task<Status> Checkpointer::RunCheckpoint() {
   session_.erasure().BeginCheckpoint(runtime_.GetTime());
-  ScanMap scans = co_await ScanLargeSnapshots();
   DEED_CO_RETURN_IF_ERROR(co_await session_.WaitUntilIdle(kNoDeadline));
   if (session_.writer().is_ended()) {
     co_return MakeSealedError(session_.log());
@@ -85,12 +81,11 @@ Task<Status> Checkpointer::RunCheckpoint() {
       std::max(session_.min_epoch(), session_.LimitEpoch(epochs_.GetSettledEpoch()));
   holds_.LogHoldsBelow(epoch);
   session_.RaiseMinEpoch(epoch);
-  CheckpointInput input = CaptureInput(std::move(scans));
+  CheckpointInput input = CaptureInput();
   // S35: a checkpoint without terms still names blobs by their hashes.
   const bool is_erasing = session_.erasure().is_rewriting() && latest_.number() > 0;
   if (!input.segments.empty() || !input.snapshots.empty() || !input.dropped_terms.empty() ||
-      !input.continued_terms.empty() || !input.summaries.empty() || IsRewriteDue() || is_erasing) {
-    input.unindexed_names = std::move(unindexed_names_);
+      IsRewriteDue() || is_erasing) {
     DEED_CO_RETURN_IF_ERROR(co_await WriteCheckpoint(std::move(input)));
   }
   session_.head().SetErasureReport(
@@ -108,58 +103,23 @@ Task<Status> Checkpointer::NameLatest(Epoch epoch) {
   co_return Status();
 }
 
-// Returns no scan if all snapshots that are due fit in one step.
-Task<Checkpointer::ScanMap> Checkpointer::ScanLargeSnapshots() {
-  const size_t parts_per_step = tuning_.parts_per_capture_step;
-  const std::vector<ShardLeaderPointer> due_terms = SelectDueSnapshots();
-  size_t part_count = 0;
-  for (const ShardLeaderPointer& shard : due_terms) {
-    part_count += shard->state().parts().size();
-  }
-  ScanMap scans;
-  if (part_count <= parts_per_step) {
-    co_return scans;
-  }
-  for (const ShardLeaderPointer& shard : due_terms) {
-    runtime_.Count<"node.snapshot_scans">();
-    Scan& scan = scans[{shard->namespace_name(), shard->term()}];
-    scan.first_sequence = std::max<uint64_t>(session_.writer().GetAppendedPosition(), 1) - 1;
-    scan.parts.reserve(shard->state().parts().size() + parts_per_step);
-    co_await ScanResidentParts(runtime_, shard->state(), parts_per_step, Duration::zero(),
-                               [&](const PartPointer& part) { scan.parts.push_back(part); });
-    co_await Sleep(runtime_, Duration::zero());
-  }
-  co_return scans;
-}
-
-CheckpointInput Checkpointer::CaptureInput(ScanMap scans) {
+CheckpointInput Checkpointer::CaptureInput() {
   CheckpointInput input{.log = session_.log(),
 
                         .segments = session_.writer().TakeSegments(),
                         .dropped_terms = std::exchange(unlisted_terms_, {})};
-  const bool has_scans = !scans.empty();
   const auto capture = [&](ShardLeader& shard) {
     shard.RecordSnapshot();
     const TermKey key(shard.namespace_name(), shard.term());
-    if (auto scan = scans.extract(key)) {
-      input.snapshots[key] = shard.state().TakeSnapshotWithoutParts();
-      input.snapshots[key].parts = std::move(scan.mapped().parts);
-      input.scan_starts[key] = scan.mapped().first_sequence;
-    } else if (!input.snapshots.contains(key)) {
+    if (!input.snapshots.contains(key)) {
       input.snapshots[key] = shard.state().TakeSnapshot();
     }
   };
   for (const auto& [key, shard] : session_.TakeEditedTerms()) {  // No delta can hold an edit.
-    scans.erase(key);
     capture(*shard);
   }
   for (const ShardLeaderPointer& shard : session_.TakeAdoptedTerms()) {
-    if (shard->is_partial()) {
-      runtime_.Count<"node.continued_terms">();
-      input.continued_terms.emplace(shard->namespace_name(), shard->term());
-    } else {
-      capture(*shard);
-    }
+    capture(*shard);
     listed_terms_.emplace(TermKey(shard->namespace_name(), shard->term()), shard);
     if (shard->term() > 1) {
       unpruned_terms_.emplace(shard->namespace_name(), shard->term());
@@ -171,49 +131,10 @@ CheckpointInput Checkpointer::CaptureInput(ScanMap scans) {
       capture(*shard);
     }
   }
-  // After a scan, a snapshot that has only become due since then waits for the next checkpoint.
-  for (const ShardLeaderPointer& shard :
-       has_scans ? std::vector<ShardLeaderPointer>() : SelectDueSnapshots()) {
+  for (const ShardLeaderPointer& shard : SelectDueSnapshots()) {
     capture(*shard);
   }
-  while (!scans.empty()) {
-    capture(*listed_terms_.at(scans.begin()->first));
-  }
-  CaptureSummaries(input);
   return input;
-}
-
-// S38. A new snapshot decides whether its term has summaries.
-void Checkpointer::CaptureSummaries(CheckpointInput& input) {
-  for (const TermKey& key : input.dropped_terms) {
-    unindexed_names_.erase(key);
-  }
-  for (const TermKey& key : std::views::keys(input.snapshots)) {
-    unindexed_names_.erase(key);
-    if (const NamespaceState& state = listed_terms_.at(key)->state();
-        state.EstimateEncodedBytes() >= tuning_.log.min_summarized_bytes &&
-        state.part_table().runs().empty()) {
-      unindexed_names_.try_emplace(key);
-    }
-  }
-  size_t segment_bytes = 0;
-  for (const Cord& segment : input.segments) {
-    segment_bytes += segment.size();
-  }
-  for (const TermKey& key : std::views::keys(unindexed_names_)) {
-    const NamespaceState& state = listed_terms_.at(key)->state();
-    const size_t summary_bytes =
-        state.EstimateEncodedBytes() - state.part_table().serialized_bytes();
-    // The size of the new delta is not known yet, and the next checkpoint may be a round away.
-    const bool may_have_large_delta =
-        listed_terms_.at(key)->appended_position() > latest_.position() &&
-        segment_bytes > std::max<size_t>(tuning_.log.min_summarized_bytes / 2, summary_bytes);
-    if (input.snapshots.contains(key) || may_have_large_delta ||
-        IsSummaryDue(*FindTerm(latest_, key), summary_bytes, tuning_.log)) {
-      runtime_.Count<"node.summaries">();
-      input.summaries[key] = state.TakeSummary();
-    }
-  }
 }
 
 // The snapshots that only make loads cheaper take at most as many bytes as the changes do. A log of
@@ -225,8 +146,7 @@ std::vector<ShardLeaderPointer> Checkpointer::SelectDueSnapshots() const {
   std::vector<ShardLeaderPointer> due_terms;
   std::multimap<double, ShardLeaderPointer, std::greater<>> costly_terms;
   for (const auto& [id, shard] : session_.shards()) {
-    if (shard->is_partial() ||
-        (!is_full && shard->has_snapshot() && shard->appended_position() <= latest_.position())) {
+    if (!is_full && shard->appended_position() <= latest_.position()) {
       continue;
     }
     const pb::Checkpoint::TermState* term =
@@ -235,11 +155,7 @@ std::vector<ShardLeaderPointer> Checkpointer::SelectDueSnapshots() const {
     const size_t snapshot_bytes = state.EstimateEncodedBytes();
     if (term == nullptr || is_full) {
       due_terms.push_back(shard);
-    } else if (state.part_table().has_drops() && state.part_table().runs().empty()) {
-      // A purge would otherwise cause a snapshot of the dropped parts whenever they have halved.
-    } else if (term->summary().empty() && state.part_table().runs().empty() &&
-               snapshot_bytes >= tuning_.log.min_summarized_bytes) {
-      costly_terms.emplace(INFINITY, shard);
+
     } else if (const double ratio = GetReadCostRatio(*term, snapshot_bytes, tuning_.log);
                ratio > kMaxReadCostRatio) {
       costly_terms.emplace(ratio, shard);
@@ -275,7 +191,6 @@ Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {
     DEED_CO_RETURN_IF_ERROR(
         co_await WriteObjects(builder, part_count >= tuning_.min_offloaded_part_count));
     if (builder->is_finished()) {
-      unindexed_names_ = builder->TakeUnindexedNames();
       runtime_.Count<"node.checkpoints">();
       co_return Status();
     }
@@ -333,16 +248,20 @@ Task<> Checkpointer::WriteObject(uint64_t number, ObjectBody body, Status& error
 
 Task<Status> Checkpointer::PruneBindings() {
   std::set<TermKey> key_set = unpruned_terms_;
-  std::erase_if(key_set,
-                [this](const TermKey& key) { return FindSnapshot(latest_, key) == nullptr; });
   for (const pb::Checkpoint::TermState& term : latest_.terms()) {
     if (term.is_released()) {
       key_set.emplace(term.namespace_name(), term.term());
     }
   }
-  const std::vector<TermKey> keys(key_set.begin(), key_set.end());
+  std::vector<TermKey> keys(key_set.begin(), key_set.end());
+  std::ranges::rotate(keys, std::ranges::upper_bound(keys, last_pruned_key_));
   Status damage;  // A damaged binding does not delay the others.
   const auto prune = [&](size_t index) -> Task<Status> {
+    // A takeover of thousands of terms must not delay the next checkpoint, which continues here.
+    if (index >= kMinPrunedCount && session_.writer().IsCheckpointDue()) {
+      co_return Status();
+    }
+    last_pruned_key_ = keys[index];
     const Status status = co_await PruneBinding(keys[index]);
     if (IsDamage(status.code())) {
       damage = status;
@@ -357,16 +276,15 @@ Task<Status> Checkpointer::PruneBindings() {
 // Drops the predecessors of a term that the named checkpoint contains (S11).
 Task<Status> Checkpointer::PruneBinding(TermKey key) {
   const ShardId shard(key.first);
-  const bool has_snapshot = FindSnapshot(latest_, key) != nullptr;
   std::optional<BindingRevision> base;
-  if (has_snapshot && unpruned_terms_.contains(key)) {
+  if (unpruned_terms_.contains(key)) {
     DEED_CO_ASSIGN_OR_RETURN(base,
                              co_await RaiseBindingMarker(pool_, shard, key.second, session_.log(),
                                                          runtime_.GetTime() + kBindingTimeout));
   }
   const auto prune = [&](pb::Binding& binding) {
     const uint64_t oldest_term = GetOldestTermNumber(binding);
-    if (!has_snapshot || oldest_term >= key.second ||
+    if (oldest_term >= key.second ||
         !CheckBindingFollowsLog(binding, shard, key.second, session_.log()).ok()) {
       return false;
     }

@@ -29,18 +29,9 @@ class Checkpointer {
   Task<bool> DetectDamage(TimePoint deadline);
 
  private:
-  // The parts of a namespace, collected while changes continued.
-  struct Scan {
-    uint64_t first_sequence = 0;
-    std::vector<PartPointer> parts;
-  };
-  using ScanMap = std::map<TermKey, Scan>;
-
   bool IsRewriteDue() const;
   Task<Status> RunCheckpoint();
-  Task<ScanMap> ScanLargeSnapshots();
-  CheckpointInput CaptureInput(ScanMap scans);
-  void CaptureSummaries(CheckpointInput& input);
+  CheckpointInput CaptureInput();
   std::vector<ShardLeaderPointer> SelectDueSnapshots() const;
   Task<Status> WriteCheckpoint(CheckpointInput input);
   Task<Status> WriteObjects(std::shared_ptr<CheckpointBuilder> builder, bool is_offloaded);
@@ -63,8 +54,7 @@ class Checkpointer {
   std::set<TermKey> unlisted_terms_;
   // The state of each term that its binding may list, also after its release, for a rewrite.
   std::map<TermKey, ShardLeaderPointer> listed_terms_;
-  // See CheckpointInput. The builder has them during a checkpoint.
-  std::map<TermKey, NameIndexBuilder> unindexed_names_;
+  TermKey last_pruned_key_;
   uint64_t min_intact_number_ = 0;     // Checkpoints with lower numbers may be damaged.
   size_t previous_segment_bytes_ = 0;  // The metadata that the latest checkpoint has folded.
   Coalescer runs_;

@@ -19,7 +19,7 @@ Task<bool> PurgeStep(Runtime& runtime, LogSession& session, RetentionClock& rete
                      size_t step_bytes) {
   std::ignore = co_await session.WaitUntilIdle(kNoDeadline);
   const ShardLeaderPointer shard = session.Find(id);
-  if (shard == nullptr || shard->is_partial() || !shard->state().part_table().has_drops()) {
+  if (shard == nullptr || !shard->state().part_table().has_drops()) {
     co_return false;
   }
   const PartTable& table = shard->state().part_table();

@@ -53,8 +53,6 @@ struct LeaderTuning {
   Duration adoption_checkpoint_delay = 2s;
   // A smaller checkpoint is encoded on the node's thread in about a millisecond.
   size_t min_offloaded_part_count = 2000;
-  // Capturing this many parts for a snapshot takes about a millisecond. More are captured in steps.
-  size_t parts_per_capture_step = 4096;
   // A large record is split into changes of at most this many parts.
   int max_parts_per_change = 1000;
   // The manifests of one step of a purge, which shares its segment with commits.

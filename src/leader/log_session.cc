@@ -17,6 +17,7 @@ namespace deed {
 namespace {
 
 constexpr Duration kMinReleaseDelay = 5ms;
+constexpr Duration kActivityTimeout = 5s;
 
 // Stores what a restore must know about the clock that has stamped a transaction.
 void AddClockState(const PoolAccess& pool, const RetentionClock& clock, const ShardLeader& shard,
@@ -34,8 +35,8 @@ void AddClockState(const PoolAccess& pool, const RetentionClock& clock, const Sh
 }  // namespace
 
 LogSession::LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionClock& retention,
-                       LogTailCache& tails, CatalogReader& catalog_reader, LogId log,
-                       Revision<pb::Head> head, Epoch min_epoch)
+                       CatalogReader& catalog_reader, LogId log, Revision<pb::Head> head,
+                       Epoch min_epoch)
     : pool_(pool),
       tuning_(tuning),
       retention_(retention),
@@ -45,7 +46,7 @@ LogSession::LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionCl
       writer_(pool, log, tuning.log),
       head_(pool, writer_, tuning.log, std::move(head),
             std::bind_front(&LogSession::HandleHeadRequest, this)),
-      part_loader_(pool, tails, std::bind_front(&LogSession::StartMaintenance, this)),
+
       large_append_(runtime_),
       deferred_releases_(runtime_) {
   writer_.SetCloseObserver(std::bind_front(&LogSession::CompleteSlot, this));
@@ -69,20 +70,15 @@ void LogSession::Adopt(ShardReplica replica, uint64_t term) {
   erasure_.RecordAdoption(*shard, min_epoch_);
   shard->views().table().Load(shard->state().part_table(), now, pool_.clocks.GetMinTimeMs());
   StartMaintenance(*shard);
-  if (shard->is_partial()) {
-    part_loader_.StartLoad(shard);
-  }
+  RecordActivity(shard);
 }
 
-// For a shard that is adopted, and again once all its parts are loaded.
 void LogSession::StartMaintenance(const ShardLeader& shard) {
   if (shard.state().GetMinExpiryTimeMs() != UINT64_MAX) {
     expiring_shards_.insert(shard.id());
   }
   RequestCheckpoint();
-  if (!shard.is_partial()) {
-    flushable_bytes_ += shard.state().part_table().flushable_bytes();
-  }
+  flushable_bytes_ += shard.state().part_table().flushable_bytes();
   if (!shard.state().part_table().runs().empty() ||
       shard.state().part_table().IsFlushDue(tuning_.catalog.flush_bytes)) {
     catalog_shards_.insert(shard.id());
@@ -94,6 +90,23 @@ void LogSession::StartMaintenance(const ShardLeader& shard) {
       HasFormerRuns(shard.state().part_table())) {
     viewed_shards_.insert(shard.id());
   }
+}
+
+void LogSession::RecordActivity(const ShardLeaderPointer& shard) {
+  if (!std::exchange(shard->last_activity_time(), runtime_.GetTime()) && !shard->is_released()) {
+    active_shards_.emplace(shard->id(), shard);
+  }
+}
+
+void LogSession::EraseInactiveShards() {
+  const TimePoint min_time = runtime_.GetTime() - kActivityTimeout;
+  std::erase_if(active_shards_, [min_time](const auto& entry) {
+    ShardLeader& shard = *entry.second;
+    if (shard.last_activity_time() < min_time && shard.control().IsPlain() && !shard.HasTries()) {
+      shard.last_activity_time().reset();
+    }
+    return !shard.last_activity_time();
+  });
 }
 
 uint64_t LogSession::Append(Record record) {
@@ -240,6 +253,7 @@ void LogSession::ApplyChange(const Change& change, const pb::Slot& slot) {
   if (change.header.has_receipt()) {
     incomplete_shards_.push_back(entry);
   }
+  RecordActivity(entry);
   ShardLeader& shard = *entry;
   if (change.header.has_receipt() ||
       (change.header.last_index() > 0 && !change.header.is_purge())) {
@@ -254,7 +268,7 @@ void LogSession::ApplyChange(const Change& change, const pb::Slot& slot) {
   const PartTable& table = shard.state().part_table();
   const size_t previous_bytes = table.flushable_bytes();
   shard.Apply(change, slot, writer_.effective_position());
-  flushable_bytes_ += shard.is_partial() ? 0 : table.flushable_bytes() - previous_bytes;
+  flushable_bytes_ += table.flushable_bytes() - previous_bytes;
   if (change.header.has_catalog_edit()) {
     edited_terms_.emplace(TermKey(shard.namespace_name(), shard.term()), entry);
     viewed_shards_.insert(shard.id());  // It may have former runs.
@@ -305,18 +319,7 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
   shard->control().RecordDecisions(request);
   const uint64_t receive_time_ms = request.has_view_query() ? retention().CreateTimestampMs() : 0;
   BlockSet blocks(&GetCatalogCache());
-  if (shard->is_partial() && !request.has_history()) {
-    Status status = co_await part_loader_.LoadNames(shard, GetResolvedNames(request), deadline);
-    if (status.ok() && request.resolve().has_version() && !shard->views().table().empty() &&
-        FindCurrentPart(shard->state(), request.resolve(), blocks) ==
-            nullptr) {  // It may be retained.
-      status = co_await part_loader_.LoadNames(shard, std::nullopt, deadline);
-    }
-    if (!status.ok() || Find(shard->id()) != shard) {
-      co_return MakeErrorReply(
-          status.ok() ? MakeError(StatusCode::kUnavailable, "the leader has changed") : status);
-    }
-  }
+  RecordActivity(shard);
   if (request.view_query().announces_snapshot()) {
     shard->MarkPartsShared();
   }
@@ -506,6 +509,8 @@ void LogSession::ReleaseIfRequested(ShardLeader& shard) {
     if (release_observer_ && !successor.address().empty()) {
       release_observer_(shard.id(), shard.term());
     }
+    flushable_bytes_ -= shard.state().part_table().flushable_bytes();
+    active_shards_.erase(shard.id());
     shards_.erase(shard.id());
   }
   released_.NotifyAll();

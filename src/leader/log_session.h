@@ -10,7 +10,6 @@
 #include "format/peer.pb.h"
 #include "leader/erasure_progress.h"
 #include "leader/leader_tuning.h"
-#include "leader/part_loader.h"
 #include "leader/shard_leader.h"
 #include "log/checkpoint.h"
 #include "log/head_monitor.h"
@@ -23,8 +22,7 @@ namespace deed {
 class LogSession {
  public:
   LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionClock& retention,
-             LogTailCache& tails, CatalogReader& catalog_reader, LogId log, Revision<pb::Head> head,
-             Epoch min_epoch);
+             CatalogReader& catalog_reader, LogId log, Revision<pb::Head> head, Epoch min_epoch);
 
   // Returns null unless the shard is being served.
   ShardLeaderPointer Find(const ShardId& id) const;
@@ -125,6 +123,11 @@ class LogSession {
   void ResetNewReceiptBytes() { new_receipt_bytes_ = 0; }
 
   const std::map<ShardId, ShardLeaderPointer>& shards() const { return shards_; }
+  // Includes the shards that were used or changed in the last seconds, that belong to a split
+  // namespace, or that have a try. Periodic work visits only these.
+  const std::map<ShardId, ShardLeaderPointer>& active_shards() const { return active_shards_; }
+  void RecordActivity(const ShardLeaderPointer& shard);
+  void EraseInactiveShards();
   // Includes the shards that have a pending drop (S37). The caller erases the others.
   std::set<ShardId>& purged_shards() { return purged_shards_; }
   // Includes the shards that have views or retained parts (S65). The caller erases the others.
@@ -134,7 +137,6 @@ class LogSession {
   // Includes the shards that may need a flush or a compaction. The caller erases the others.
   std::set<ShardId>& catalog_shards() { return catalog_shards_; }
   size_t flushable_bytes() const { return flushable_bytes_; }  // Of all shards.
-  PartLoader& part_loader() { return part_loader_; }
   const LeaderTuning& tuning() const { return tuning_; }
   LogId log() const { return writer_.log(); }
   LogWriter& writer() { return writer_; }
@@ -175,6 +177,7 @@ class LogSession {
   ReleaseObserver release_observer_;
   ErasureProgress erasure_;
   std::map<ShardId, ShardLeaderPointer> shards_;
+  std::map<ShardId, ShardLeaderPointer> active_shards_;
   // The shards that have a receipt in the open batch. An entry may repeat.
   std::vector<ShardLeaderPointer> incomplete_shards_;
   std::shared_ptr<std::string> open_attempt_id_ = std::make_shared<std::string>();
@@ -193,7 +196,6 @@ class LogSession {
   Condition released_;
   LogWriter writer_;
   HeadMonitor head_;
-  PartLoader part_loader_;
   TaskScope large_append_;
   TaskScope deferred_releases_;
 };

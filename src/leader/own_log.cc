@@ -221,7 +221,7 @@ Task<Status> OwnLog::OpenLog() {
   if (const std::optional<size_t> rejected_bytes = pool_.controller->GetRejectedBodyBytes()) {
     tuning.log.FitBelow(*rejected_bytes);
   }
-  session_ = std::make_shared<LogSession>(pool_, tuning, retention_, tails_, catalog_reader_, log,
+  session_ = std::make_shared<LogSession>(pool_, tuning, retention_, catalog_reader_, log,
                                           std::move(head), epochs_.epoch());
   session_->head().WatchMemberShard(
       GetMemberShardKey(GetMemberShardIndex(identity_.server_id, settings_.member_shard_count())));
@@ -246,9 +246,14 @@ Task<> OwnLog::Maintain() {
   const auto expiry_interval =
       std::clamp<std::chrono::milliseconds>(retention_.own_retention() / 8, 1s, 1min);
   TimePoint expiry_time = runtime_.GetTime();
+  TimePoint activity_check_time = runtime_.GetTime();
   uint64_t finished_erasure_count = epochs_.finished_erasure_count();
   while (true) {
     co_await Sleep(runtime_, tuning_.maintenance_interval);
+    if (runtime_.GetTime() >= activity_check_time) {
+      activity_check_time = runtime_.GetTime() + 1s;
+      session_->EraseInactiveShards();
+    }
     if (runtime_.GetTime() >= expiry_time && !session_->is_busy()) {
       expiry_time = runtime_.GetTime() + expiry_interval;
       for (const auto& [id, shard] : session_->shards()) {

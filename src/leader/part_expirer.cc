@@ -69,7 +69,7 @@ class ShardExpirer {
   using RunKey = std::pair<uint64_t, std::string>;  // The tier, and the span of the first copy.
 
   bool CanAppend() const {
-    return IsLed() && session_->CanAppend(shard_->id()) && !shard_->is_partial() &&
+    return IsLed() && session_->CanAppend(shard_->id()) &&
            !shard_->gate().IsPaused(pool_.runtime.GetTime());
   }
 

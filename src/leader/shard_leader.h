@@ -62,11 +62,6 @@ class ShardLeader {
                          pb::Reply& reply) const;
   // Records that the proof of `reply` has succeeded.
   void RecordProof(const pb::Reply& reply);
-  // See ShardReplica.
-  Status AddStoredPart(const std::string& name, PartPointer part) {
-    return replica_.AddStoredPart(name, std::move(part));
-  }
-  void Complete(ShardReplica base) { replica_.Complete(std::move(base)); }
 
   // Replaces any earlier tap. The leader fills it for as long as the caller holds it.
   std::shared_ptr<ChangeTap> OpenTap(size_t max_part_count);
@@ -89,6 +84,8 @@ class ShardLeader {
   void RecordSnapshot() { has_snapshot_ = true; }
   bool has_snapshot() const { return has_snapshot_; }
 
+  // The time of the latest request or change, while LogSession::active_shards has the shard.
+  std::optional<TimePoint>& last_activity_time() { return last_activity_time_; }
   // For an operation or a read, but not for maintenance.
   void RecordUse(TimePoint now) { last_use_time_ = now; }
   void RecordPeerRequest(TimePoint now) { last_peer_request_time_ = now; }
@@ -101,6 +98,12 @@ class ShardLeader {
   // Returns the shard's version index if that is a position of the whole namespace.
   std::optional<uint64_t> FindNamespaceIndex() const {
     return control_.IsSoleShard() ? std::optional(state().last_index()) : std::nullopt;
+  }
+
+  // Returns the time from the last transaction of the earlier terms to the adoption.
+  std::chrono::milliseconds GetIdleTimeBeforeAdoption() const {
+    return std::chrono::milliseconds(adoption_timestamp_ms_ -
+                                     std::min(adoption_timestamp_ms_, adopted_time_ms_));
   }
 
   // See ClockEvidence.is_steady.
@@ -138,7 +141,6 @@ class ShardLeader {
   TimePoint adoption_time() const { return adoption_time_; }
   uint64_t adoption_index() const { return adoption_index_; }
   bool is_released() const { return replica_.is_released(); }
-  bool is_partial() const { return replica_.is_partial(); }
   uint64_t change_count() const { return change_count_; }  // In this term.
   // Returns true if a transaction across shards needs the shard to have a leader.
   bool HasTries() const {
@@ -173,6 +175,7 @@ class ShardLeader {
   // The positions up to this version index are known to be in effect.
   uint64_t proven_index_ = state().last_index();
   std::optional<TimePoint> last_use_time_;
+  std::optional<TimePoint> last_activity_time_;
   uint64_t change_count_ = 0;
   bool has_snapshot_ = false;
   bool is_release_requested_ = false;

@@ -26,8 +26,6 @@ class ShardViews {
   // S65: returns the retained copies of the parts that `change` removes and a view contains.
   std::vector<PartPointer> PlanRetention(const Change& change) const;
 
-  // The next three methods require that the state has all parts (S38).
-
   // Returns the parts of the views that have expired, or that a new erasure request ends (S68). It
   // ends none from `erasure_view_epoch` on (S81). The caller must append their removal before the
   // next call of PlanSweep.

@@ -51,8 +51,8 @@ class ViewMaintainer {
   // Returns true if the shard needs another step.
   Task<bool> RunStep(ShardId id) {
     const ShardLeaderPointer shard = session_.Find(id);
-    if (shard == nullptr || shard->is_partial()) {
-      session_.viewed_shards().erase(id);  // Its adoption or the end of its load enters it again.
+    if (shard == nullptr) {
+      session_.viewed_shards().erase(id);  // Its adoption enters it again.
       co_return false;
     }
     ShardViews& views = shard->views();

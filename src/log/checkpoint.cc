@@ -39,15 +39,6 @@ double GetReadCostRatio(const TermState& term, uint64_t snapshot_bytes, const Lo
          static_cast<double>(std::max<uint64_t>(snapshot_bytes, 1));
 }
 
-bool IsSummaryDue(const TermState& term, uint64_t summary_bytes, const LogOptions& options) {
-  uint64_t cost_bytes = 0;
-  for (auto delta = term.deltas().rbegin();
-       delta != term.deltas().rend() && delta->position() > term.summary(0).position(); ++delta) {
-    cost_bytes += GetDecodedSize(*delta) + options.section_cost_bytes;
-  }
-  return cost_bytes > std::max(options.min_summarized_bytes / 2, summary_bytes);
-}
-
 bool IsFullCheckpointDue(const pb::Checkpoint& checkpoint) {
   uint64_t used_bytes = 0;
   for (const TermState& term : checkpoint.terms()) {

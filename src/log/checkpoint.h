@@ -55,11 +55,6 @@ inline const pb::Checkpoint::TermState* FindSnapshot(const pb::Checkpoint& check
 double GetReadCostRatio(const pb::Checkpoint::TermState& term, uint64_t snapshot_bytes,
                         const LogOptions& options);
 
-// Returns true if the deltas after the summary of `term` cost more to read than a new summary of
-// `summary_bytes` justifies.
-bool IsSummaryDue(const pb::Checkpoint::TermState& term, uint64_t summary_bytes,
-                  const LogOptions& options);
-
 // Returns true if most bytes of the retained checkpoints are no longer in use.
 bool IsFullCheckpointDue(const pb::Checkpoint& checkpoint);
 

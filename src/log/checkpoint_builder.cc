@@ -73,14 +73,9 @@ void CheckpointBuilder::StartTerms() {
     term.set_has_net_deltas(true);
     return term;
   };
-  for (const TermKey& key : input_.continued_terms) {
-    start_term(key).set_is_continuation(true);
-  }
   for (auto& [key, snapshot] : input_.snapshots) {
-    pending_.push_back(
-        {key, SnapshotEncoder(std::move(snapshot)), start_term(key).mutable_snapshot()});
+    pending_.push_back({SnapshotEncoder(std::move(snapshot)), start_term(key).mutable_snapshot()});
   }
-  unindexed_names_ = std::move(input_.unindexed_names);
   holds_.AddAll(input_.previous.open_holds());
 }
 
@@ -90,9 +85,6 @@ bool CheckpointBuilder::FindPendingSections() {
   }
   if (pending_.empty()) {
     FinishDeltas();
-  }
-  if (pending_.empty()) {
-    StartSummaries();
   }
   return !pending_.empty() || HasExcessReferences();
 }
@@ -123,61 +115,15 @@ void CheckpointBuilder::FoldChange(const pb::Change& change, const pb::Slot& slo
   if (change.is_release()) {
     terms_[key].set_is_released(true);
   }
-  const auto scan_start = input_.scan_starts.find(key);
-  const bool is_concurrent =
-      scan_start != input_.scan_starts.end() && slot.sequence() >= scan_start->second;
-  if (is_concurrent || !input_.snapshots.contains(key)) {
+  if (!input_.snapshots.contains(key)) {
     deltas_[key].AddChange(change, slot);
-  }
-  if (is_concurrent) {
-    for (const auto* parts : {&change.removed(), &change.added()}) {
-      for (const pb::Part& part : *parts) {
-        stale_names_[key].push_back(part.name());
-      }
-    }
   }
 }
 
 void CheckpointBuilder::FinishDeltas() {
   for (auto& [key, folded] : std::exchange(deltas_, {})) {
-    NamespaceSnapshot delta = std::move(folded).Finish();
-    if (!input_.snapshots.contains(key)) {
-      pending_.push_back({key, SnapshotEncoder(std::move(delta)), terms_[key].mutable_deltas()});
-    } else if (auto names = stale_names_.extract(key)) {
-      // The scan saw any version of these names, or none. All else in the snapshot is exact.
-      pending_.push_back({key,
-                          SnapshotEncoder({.removed_names = std::move(names.mapped()),
-                                           .parts = std::move(delta.parts)}),
-                          terms_[key].mutable_snapshot()});
-    }
+    pending_.push_back({SnapshotEncoder(std::move(folded).Finish()), terms_[key].mutable_deltas()});
   }
-}
-
-void CheckpointBuilder::StartSummaries() {
-  for (auto& [key, summary] : std::exchange(input_.summaries, {})) {
-    terms_.at(key).clear_summary();
-    pending_.push_back(
-        {key, SnapshotEncoder(std::move(summary)), terms_.at(key).mutable_summary()});
-  }
-}
-
-// Adds the names of the latest section. An index is stored only together with a summary.
-size_t CheckpointBuilder::IndexNames(const PendingSections& pending, BuiltCheckpoint& checkpoint) {
-  const auto entry = unindexed_names_.find(pending.key);
-  if (entry == unindexed_names_.end()) {
-    return 0;
-  }
-  NameIndexBuilder& names = entry->second;
-  TermState& term = terms_.at(pending.key);
-  const uint32_t section_index = term.snapshot_size() + term.deltas_size() - 1;
-  if (pending.destination != term.mutable_summary()) {
-    pending.encoder.VisitPieceNames([&](std::string_view name) { names.Add(name, section_index); });
-  }
-  const bool is_due = pending.destination == term.mutable_summary()
-                          ? names.EstimateEncodedBytes() > 0
-                          : input_.summaries.contains(pending.key) &&
-                                names.EstimateEncodedBytes() >= options_.section_bytes;
-  return is_due ? AddSection(names.Finish(), *term.mutable_name_indexes(), checkpoint) : 0;
 }
 
 size_t CheckpointBuilder::AddNextSection(BuiltCheckpoint& checkpoint) {
@@ -186,9 +132,9 @@ size_t CheckpointBuilder::AddNextSection(BuiltCheckpoint& checkpoint) {
     *piece.mutable_reference_deltas() = references_.TakeFirst(GetReferencesPerSection(options_));
     return AddSection(piece.SerializeAsString(), reference_sections_, checkpoint);
   }
-  auto& [key, encoder, destination] = pending_.front();
-  size_t size = AddSection(encoder.EncodePiece(options_.section_bytes), *destination, checkpoint);
-  size += IndexNames(pending_.front(), checkpoint);
+  auto& [encoder, destination] = pending_.front();
+  const size_t size =
+      AddSection(encoder.EncodePiece(options_.section_bytes), *destination, checkpoint);
   if (encoder.is_finished()) {
     pending_.pop_front();
   }

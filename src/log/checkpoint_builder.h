@@ -10,7 +10,6 @@
 #include "catalog/snapshot_encoder.h"
 #include "catalog/state_delta.h"
 #include "log/checkpoint.h"
-#include "log/name_index.h"
 #include "log/reference_deltas.h"
 
 namespace deed {
@@ -20,20 +19,10 @@ struct CheckpointInput {
   pb::Checkpoint previous;
   // All segments from the position of `previous` on, serialized.
   std::vector<Cord> segments;
-  // The states after `segments`. Required for each term that `previous` lacks, unless it is
-  // continued.
+  // The states after `segments`. Required for each term that `previous` lacks.
   std::map<TermKey, NamespaceSnapshot> snapshots;
   // Terms that no binding lists any more (S11).
   std::set<TermKey> dropped_terms;
-  // The snapshots whose parts were collected over some time, each with a sequence number at or
-  // before the first segment that changed parts during that time. The builder corrects these names.
-  std::map<TermKey, uint64_t> scan_starts = {};
-  // New terms that have no snapshot yet (S38).
-  std::set<TermKey> continued_terms = {};
-  // For each term that has or gets a summary, the names of its sections after the last summary.
-  std::map<TermKey, NameIndexBuilder> unindexed_names = {};
-  // New summaries for some of these terms, which include each one with a new snapshot.
-  std::map<TermKey, NamespaceSnapshot> summaries = {};
 };
 
 struct BuiltCheckpoint {
@@ -53,14 +42,11 @@ class CheckpointBuilder {
   BuiltCheckpoint BuildNext();
 
   bool is_finished() const { return is_finished_; }
-  // Returns `unindexed_names` for the next input. Requires that the builder is finished.
-  std::map<TermKey, NameIndexBuilder> TakeUnindexedNames() { return std::move(unindexed_names_); }
 
  private:
   using SectionList = google::protobuf::RepeatedPtrField<pb::Checkpoint::Section>;
 
   struct PendingSections {
-    TermKey key;
     SnapshotEncoder encoder;
     SectionList* destination = nullptr;  // In `terms_`.
   };
@@ -71,11 +57,9 @@ class CheckpointBuilder {
   void FoldSegment(Cord bytes);
   void FoldChange(const pb::Change& change, const pb::Slot& slot);
   void FinishDeltas();
-  void StartSummaries();
   // Each returns the uncompressed size of the section that it adds.
   size_t AddNextSection(BuiltCheckpoint& checkpoint);
   size_t AddSection(std::string bytes, SectionList& destination, BuiltCheckpoint& checkpoint) const;
-  size_t IndexNames(const PendingSections& pending, BuiltCheckpoint& checkpoint);
   // Returns true if `references_` is too large for the metadata.
   bool HasExcessReferences() const;
   void AddFinalMetadata(pb::Checkpoint& metadata);
@@ -91,8 +75,6 @@ class CheckpointBuilder {
   bool is_finished_ = false;
   std::map<TermKey, pb::Checkpoint::TermState> terms_;
   std::map<TermKey, StateDelta> deltas_;
-  std::map<TermKey, std::vector<std::string>> stale_names_;  // Of scanned terms.
-  std::map<TermKey, NameIndexBuilder> unindexed_names_;
   std::deque<PendingSections> pending_;
   ReferenceDeltas references_;
   SectionList reference_sections_;

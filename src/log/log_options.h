@@ -76,9 +76,6 @@ struct LogOptions {
   size_t section_bytes = size_t{1} << 20;
   // The bytes that the request for one more section is worth when a state is loaded.
   uint64_t section_cost_bytes = uint64_t{128} << 10;
-  // A term of this size has a summary, so that a successor serves it before it has read its parts
-  // (S38). The deltas after the summary cost about half of this to read.
-  uint64_t min_summarized_bytes = uint64_t{32} << 20;
 
   // How soon a writer notices a fence or a release request.
   Duration busy_head_poll_interval = 200ms;

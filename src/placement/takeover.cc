@@ -279,7 +279,7 @@ Task<Result<Takeover::State>> Takeover::AskForRelease(TimePoint deadline) {
 
 Task<Result<Takeover::State>> Takeover::RecoverLog(TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(session_, co_await dependencies_.own_log.WaitForSession(deadline));
-  loader_.AllowPartialState();  // Unlike in a planned move, nobody serves during the load.
+
   if (IsBoundToOwnLog()) {
     co_return co_await RecoverOwnTerm(deadline);
   }

@@ -62,7 +62,7 @@ Task<> LocationTable::SynchronizeNamespaces() {
   co_await RemoveNamespaces();
   std::vector<ShardLeaderPointer> shards;
   for (const ShardLeaderPointer& shard : std::views::values(session_.shards())) {
-    if (!shard->is_partial() && !namespaces_.contains(shard->namespace_name())) {
+    if (!namespaces_.contains(shard->namespace_name())) {
       shards.push_back(shard);
     }
   }

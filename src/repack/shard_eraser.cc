@@ -24,8 +24,7 @@ bool HasIntentBelow(const ShardLeader& shard, Epoch epoch) {
 // Returns true if the shard has references that no relocation can move.
 bool HasUnmovableParts(const ShardLeader& shard) {
   const PartTable& table = shard.state().part_table();
-  return shard.is_partial() || table.has_drops() || HasFormerRuns(table) ||
-         shard.control().IsResharding();
+  return table.has_drops() || HasFormerRuns(table) || shard.control().IsResharding();
 }
 
 uint64_t GetStagedErasedEpoch(const PartTable& table) {

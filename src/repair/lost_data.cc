@@ -132,10 +132,7 @@ class ShardDiscarder {
                             session_->log().ToString());
       }
       session_ = session;
-      if (leader->is_partial()) {
-        DEED_CO_RETURN_IF_ERROR(
-            co_await session->part_loader().LoadNames(leader, std::nullopt, deadline));
-      } else if (!session->CanAppend(shard_)) {
+      if (!session->CanAppend(shard_)) {
         DEED_CO_RETURN_IF_ERROR(co_await session->WaitUntilIdle(deadline));
       } else {
         co_return leader;

@@ -111,22 +111,15 @@ Task<Status> UndoOverlap(Runtime& runtime, uint64_t delta_start, ShardReplica& r
 
 Task<Status> LoadCheckpoint(PoolAccess& pool, const pb::Checkpoint& checkpoint,
                             const pb::Checkpoint::TermState& entry, ShardReplica& replica,
-                            TimePoint deadline, bool allows_partial) {
+                            TimePoint deadline) {
   const LogId log{checkpoint.log_id()};
   DEED_CHECK(!entry.is_continuation() || replica.term() == entry.term());
   std::vector<Section> pieces;
   uint64_t delta_start = entry.is_continuation() ? 0 : entry.snapshot(0).position();
   const bool starts_over = replica.term() != entry.term() || replica.position() < delta_start;
-  const bool uses_summary =
-      !entry.summary().empty() && (starts_over ? allows_partial : replica.is_partial());
   if (starts_over) {
-    const auto& sections = uses_summary ? entry.summary() : entry.snapshot();
-    delta_start = sections[0].position();
     replica.Reset(entry.term(), delta_start);
-    pieces.assign(sections.begin(), sections.end());
-  }
-  if (uses_summary) {
-    replica.SetSummarizedTerm({log, entry});
+    pieces.assign(entry.snapshot().begin(), entry.snapshot().end());
   }
   std::vector<Section> segment_lists;
   for (const Section& delta : entry.deltas()) {

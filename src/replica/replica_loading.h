@@ -17,12 +17,11 @@ namespace deed {
 // `replica` must be discarded.
 
 // Advances `replica` to the position of `checkpoint`, in which `entry` is the term to load. Fails
-// with kMissingObject if the collector has deleted a section. A continuation requires that
-// `replica` is in its term. With `allows_partial`, a load that starts over uses the term's summary
-// (S38).
+// with kMissingObject if the collector has deleted a section. A continuation of format 3 requires
+// that `replica` is in its term.
 Task<Status> LoadCheckpoint(PoolAccess& pool, const pb::Checkpoint& checkpoint,
                             const pb::Checkpoint::TermState& entry, ShardReplica& replica,
-                            TimePoint deadline, bool allows_partial = false);
+                            TimePoint deadline);
 
 // Applies the changes of `replica.term()` in those `segments` that `replica` has not passed.
 Task<Status> LoadSegments(Runtime& runtime, const std::vector<SegmentPointer>& segments,

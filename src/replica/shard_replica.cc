@@ -90,25 +90,12 @@ Status ShardReplica::ApplyPiece(DecodedPiece piece) {
     piece.other_fields.set_last_index(last_index);
     AddUnknownShadows(piece.other_fields);
   }
-  if (is_partial()) {
-    const auto& names = piece.other_fields.removed_names();
-    partial_->absent_names.insert(names.begin(), names.end());
-  }
+
   OmitAppliedRemovals(overlapping_names_, state_.part_table(), piece.other_fields);
   return state_.LoadPiece(std::move(piece));
 }
 
 Status ShardReplica::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
-  if (is_partial()) {
-    if (change.has_catalog_edit()) {  // The loader starts over without the summary.
-      return MakeError(StatusCode::kCorrupt, "a summary cannot precede a catalog edit");
-    }
-    for (const pb::Part& part : change.removed()) {
-      partial_->absent_names.insert(part.name());
-    }
-    std::vector<std::string> unknown_names;
-    return state_.Apply(change, slot, &unknown_names);
-  }
   if (!tolerates_lost_changes_) {
     return state_.Apply(change, slot);
   }
@@ -194,40 +181,6 @@ void ShardReplica::PassCheckpoint(uint64_t position, bool is_released) {
   std::erase_if(tail_names_, [&](const auto& added) { return added.first < position; });
 }
 
-void ShardReplica::SetSummarizedTerm(SummarizedTerm base) {
-  DEED_CHECK(role_ == Role::kFollower && (is_partial() || state_.last_index() == 0));
-  if (!is_partial()) {
-    partial_ = std::make_unique<PartialState>();
-  }
-  partial_->base = std::move(base);
-}
-
-bool ShardReplica::IsNameKnown(std::string_view name) const {
-  return !is_partial() || IsInternalName(name) ||
-         partial_->absent_names.contains(ToAbslView(name)) || state_.parts().contains(name) ||
-         state_.dropped_parts().contains(name);
-}
-
-Status ShardReplica::AddStoredPart(const std::string& name, PartPointer part) {
-  if (IsNameKnown(name)) {
-    return {};
-  }
-  if (part == nullptr) {
-    partial_->absent_names.insert(name);
-    return {};
-  }
-  DecodedPiece piece;
-  piece.parts.push_back(std::move(part));
-  return state_.LoadPiece(std::move(piece));
-}
-
-void ShardReplica::Complete(ShardReplica base) {
-  DEED_CHECK(role_ == Role::kLeader && is_partial() && !base.is_partial());
-  DEED_CHECK(base.term() + 1 == term_);
-  state_.AdoptParts(std::move(base.state_), partial_->changed_names);
-  partial_ = nullptr;
-}
-
 void ShardReplica::Promote(uint64_t term) {
   if (term != term_) {
     StartNextTerm();
@@ -241,15 +194,6 @@ void ShardReplica::Promote(uint64_t term) {
 void ShardReplica::ApplyAppended(const Change& change, const pb::Slot& slot) {
   DEED_CHECK(role_ == Role::kLeader && !is_released_);
   DEED_CHECK(change.header.term() == term_ && slot.sequence() + 1 >= position_);
-  if (is_partial()) {
-    for (const auto* parts : {&change.removed, &change.added}) {
-      for (const PartPointer& part : *parts) {
-        DEED_CHECK(IsNameKnown(part->name()));  // S38
-        partial_->absent_names.emplace(part->name());
-        partial_->changed_names.emplace(part->name());
-      }
-    }
-  }
   DEED_CHECK(state_.Apply(change, slot).ok());
   position_ = slot.sequence() + 1;
   is_released_ = change.header.is_release();

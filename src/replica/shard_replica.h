@@ -15,12 +15,6 @@
 
 namespace deed {
 
-// A term with a summary, in the checkpoint of `log`.
-struct SummarizedTerm {
-  LogId log;
-  pb::Checkpoint::TermState entry;
-};
-
 // The state of a shard at a cursor: the fold of all terms before `term`, and of that term's changes
 // below `position`. A follower applies what it reads from the store, and a leader what it appends.
 class ShardReplica {
@@ -49,21 +43,6 @@ class ShardReplica {
   // Records that the state includes a checkpoint at `position`.
   void PassCheckpoint(uint64_t position, bool is_released);
 
-  // The next methods are for a partial replica, which started from a summary. Its state is exact,
-  // except that it lacks the parts of the names that are not known (S38).
-
-  // Lets the replica start from a summary, or names a later one that it has passed.
-  void SetSummarizedTerm(SummarizedTerm base);
-  bool is_partial() const { return partial_ != nullptr; }
-  // The sections up to its summary decide the names that are not known.
-  const SummarizedTerm& summarized_term() const { return partial_->base; }
-  // Returns true for every name of a replica that is not partial.
-  bool IsNameKnown(std::string_view name) const;
-  // Records that those sections bind `name` to `part`, which may be null, unless it is known.
-  Status AddStoredPart(const std::string& name, PartPointer part);
-  // Adds the remaining parts to a leader's replica. `base` is the state at the start of its term.
-  void Complete(ShardReplica base);
-
   // Makes the replica the leader's in `term`, which has no record yet (S10).
   void Promote(uint64_t term);
   // For a leader. The change need not be proven.
@@ -80,19 +59,11 @@ class ShardReplica {
  private:
   enum class Role { kFollower, kLeader };
 
-  struct PartialState {
-    SummarizedTerm base;
-    // The known names that have no part, and any that had none at some time.
-    absl::flat_hash_set<std::string> absent_names;
-    std::set<std::string> changed_names;  // By the leader.
-  };
-
   Status ApplyChange(const pb::Change& change, const pb::Slot& slot);
 
   ShardId id_;
   Role role_ = Role::kFollower;
   NamespaceState state_;
-  std::unique_ptr<PartialState> partial_;
   uint64_t term_ = 0;
   uint64_t position_ = 0;
   bool is_released_ = false;

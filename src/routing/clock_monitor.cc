@@ -71,7 +71,7 @@ Task<> ClockMonitor::Run() {
     if (session == nullptr) {
       continue;
     }
-    for (const auto& [id, shard] : session->shards()) {
+    for (const auto& [id, shard] : session->active_shards()) {
       if (HasClockRecord(*shard) && monitored_shards_.insert(id).second) {
         monitors.Spawn(MonitorNamespace(session, shard));
       }

@@ -49,10 +49,10 @@ Task<> CutPublisher::Run() {
       continue;
     }
     const TimePoint now = runtime_.GetTime();
-    for (const auto& [id, shard] : session->shards()) {
+    for (const auto& [id, shard] : session->active_shards()) {
       const ShardControl& control = shard->control();
       std::optional<TimePoint>& last_time = shard->gate().last_publication_time();
-      if (!NeedsPublication(control) || shard->is_partial() ||
+      if (!NeedsPublication(control) ||
           !control.IsInGeneration(GetCurrentGeneration(control.map()))) {
         continue;
       }

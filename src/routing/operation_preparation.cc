@@ -7,7 +7,6 @@
 
 #include "base/names.h"
 #include "catalog/drop_history.h"
-#include "catalog/used_names.h"
 #include "format/shard_name.h"
 #include "runtime/combinators.h"
 
@@ -33,17 +32,6 @@ bool HasSeveralSources(const pb::Operation& operation) {
     }
   }
   return sources.size() > 1;
-}
-
-// S38: a partial shard plans only with the names that it knows.
-bool HasUsedNames(const ShardLeader& shard, const pb::Operation& operation) {
-  if (!shard.is_partial()) {
-    return true;
-  }
-  const auto names = GetUsedNames(operation, GetNamespaceOfShard(shard.namespace_name()));
-  return names && std::ranges::all_of(*names, [&](const std::string& name) {
-           return shard.replica().IsNameKnown(name);
-         });
 }
 
 bool IsGranted(const LockTable::Lock& lock) { return lock.state != LockTable::State::kQueued; }
@@ -89,7 +77,7 @@ Preparation::Need Preparation::CollectNamespaces(TimePoint now) {
     if (const ShardLeaderPointer shard = session->Find(ShardId(name));
         shard != nullptr && shard->control().IsPlain() &&
         !operation.mutations(index).has_source_version()) {
-      need = AddView(name, shard);
+      AddView(name, shard);
       if (operation.mutations(index).type() == pb::Mutation::SNAPSHOT) {
         shard->MarkPartsShared();
       }
@@ -100,7 +88,7 @@ Preparation::Need Preparation::CollectNamespaces(TimePoint now) {
   if (need != Need::kNothing) {
     input.namespaces.clear();
   } else if (operation.mutations().empty()) {
-    need = AddView(input.home, session->Find(home_id));
+    AddView(input.home, session->Find(home_id));
   }
   return need;
 }
@@ -135,14 +123,11 @@ Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, T
   if (is_across_namespaces) {  // S85
     fence.RecordTransaction();
   }
-  return AddView(name, shard);
+  AddView(name, shard);
+  return Need::kNothing;
 }
 
-Preparation::Need Preparation::AddView(const std::string& name, const ShardLeaderPointer& shard) {
-  if (!HasUsedNames(*shard, operation)) {
-    blocking_shard = shard;
-    return Need::kStoredParts;
-  }
+void Preparation::AddView(const std::string& name, const ShardLeaderPointer& shard) {
   const bool violates_drop_fence =
       name == operation.drop_fence().namespace_name() &&
       ViolatesDropFence(operation.drop_fence(), shard->control().number(),
@@ -152,17 +137,10 @@ Preparation::Need Preparation::AddView(const std::string& name, const ShardLeade
       name, shard->term(), session->log(), shard->state().part_table(), shard->state().last_index(),
       shard->control().number(), shard->control().reserved_index(), violates_drop_fence,
       shard->control().shared_properties(), !shard->control().IsSoleShard());
-  return Need::kNothing;
 }
 
 Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::Need need,
                                         const PeerRequest& request, TimePoint deadline) {
-  if (need == Preparation::Need::kStoredParts) {
-    const ShardLeaderPointer shard = std::move(preparation.blocking_shard);
-    co_return co_await preparation.session->part_loader().LoadNames(
-        shard, GetUsedNames(preparation.operation, GetNamespaceOfShard(shard->namespace_name())),
-        deadline);
-  }
   if (need == Preparation::Need::kBlocks) {
     const ShardLeaderPointer shard = preparation.session->Find(preparation.home_id);
     co_return co_await preparation.session->ReadMissingBlocks(*shard, *preparation.input.blocks,

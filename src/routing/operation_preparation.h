@@ -16,7 +16,7 @@ namespace deed {
 // leaders under an epoch pin, and the intents of the shards that it cannot change in that record.
 class Preparation {
  public:
-  enum class Need { kNothing, kStoredParts, kBlocks, kUnlock, kCopiedParts, kIntents };
+  enum class Need { kNothing, kBlocks, kUnlock, kCopiedParts, kIntents };
 
   Preparation(SessionPointer session, const pb::Request& request);
   Preparation(const Preparation&) = delete;
@@ -40,12 +40,12 @@ class Preparation {
   // The absent namespaces that only clones with `ignore_missing` read. They are not locked.
   std::vector<std::string> ignored_sources;
   PlannerInput input;
-  ShardLeaderPointer blocking_shard;  // For kStoredParts and kUnlock.
+  ShardLeaderPointer blocking_shard;  // For kUnlock.
   std::unique_ptr<DistributedTransaction> transaction;
 
  private:
   Need CollectLockedNamespace(const std::string& name, TimePoint now);
-  Need AddView(const std::string& name, const ShardLeaderPointer& shard);
+  void AddView(const std::string& name, const ShardLeaderPointer& shard);
 
   std::optional<Epoch> pin_;
 };

@@ -17,12 +17,6 @@ pb::Operation CreateLookup(const pb::Request& request) {
   return operation;
 }
 
-// Returns nullopt if the search needs receipt runs, or the parts that `shard` lacks (S38).
-std::optional<pb::Reply> FindAtLeader(const ShardLeader& shard, OutcomeSearch& search) {
-  std::optional<pb::Reply> reply = search.FindOutcome(shard.state());
-  return shard.is_partial() && search.has_searched_parts() ? std::nullopt : std::move(reply);
-}
-
 }  // namespace
 
 RequiredProof OutcomeFinder::CreateProof(const SessionPointer& session,
@@ -46,7 +40,7 @@ Task<pb::Reply> OutcomeFinder::QueryLeader(SessionPointer session, const pb::Req
       status = co_await session->WaitUntilIdle(deadline);  // The state may be inside a record.
     } else if (auto redirection = shard->control().InterceptRead(request, shard->state())) {
       co_return *std::move(redirection);
-    } else if (std::optional<pb::Reply> reply = FindAtLeader(*shard, search)) {
+    } else if (std::optional<pb::Reply> reply = search.FindOutcome(shard->state())) {
       const RequiredProof proof = CreateProof(session, shard, *reply, deadline);
       status = co_await proof.Wait();
       proof.AddAttemptId(*reply);
@@ -91,7 +85,7 @@ std::optional<pb::Reply> OutcomeFinder::FindBeforeExecution(LogSession& session,
                                                             OutcomeSearch& search) {
   const pb::Horizon& horizon = home.state().horizon();
   if (horizon.service_times_ms().empty() && horizon.revoked_horizon_ms() <= horizon.horizon_ms()) {
-    return FindAtLeader(home, search);
+    return search.FindOutcome(home.state());
   }
   const uint64_t now_ms = pool_.clocks.GetMaxTimeMs();
   const uint64_t start_time_ms = now_ms - (pool_.runtime.GetTime() - start_time_) / 1ms;
@@ -102,7 +96,7 @@ std::optional<pb::Reply> OutcomeFinder::FindBeforeExecution(LogSession& session,
     *change.header.mutable_horizon() = *std::move(lowered);
     session.Append({.changes = {std::move(change)}});
   }
-  std::optional<pb::Reply> reply = FindAtLeader(home, search);
+  std::optional<pb::Reply> reply = search.FindOutcome(home.state());
   if (reply && reply->code() == pb::Reply::NO_RECEIPT &&
       IsFromRevokedClock(horizon, search.id().GetTimestampMs(), now_ms)) {
     reply->set_code(pb::Reply::BELOW_HORIZON);
@@ -115,9 +109,6 @@ Task<Status> OutcomeFinder::ReadMissingState(LogSession& session, ShardLeaderPoi
                                              OutcomeSearch& search, TimePoint deadline) {
   if (!search.blocks().is_complete()) {
     co_return co_await session.ReadMissingBlocks(*home, search.blocks(), deadline);
-  }
-  if (search.has_searched_parts() && home->is_partial()) {
-    co_return co_await session.part_loader().LoadNames(home, std::nullopt, deadline);
   }
   DEED_CO_RETURN_IF_ERROR(co_await reader_.ReadPendingRuns(search, deadline));
   // A successor may have removed the run.

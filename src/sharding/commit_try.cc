@@ -137,9 +137,8 @@ Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, ShardShare& share,
       co_return MakeError(StatusCode::kUnavailable, "the shards of namespace {} have changed",
                           QuoteText(GetNamespaceOfShard(shard.namespace_name())));
     }
-    uint64_t read_bytes = 0;
     for (const pb::Part& part : reply.parts()) {
-      read_bytes += share.read_parts.emplace_back(SerializePart(part))->bytes().size();
+      share.read_parts.push_back(SerializePart(part));
     }
     share.locked = std::move(*reply.mutable_shard());
     if (!reply.is_truncated()) {
@@ -147,9 +146,6 @@ Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, ShardShare& share,
     }
     step.set_lock_token(share.locked.lock_token());
     step.mutable_lock()->set_start_after(reply.parts().rbegin()->name());
-    if (const uint64_t max_bytes = step.lock().max_read_bytes(); max_bytes > 0) {
-      step.mutable_lock()->set_max_read_bytes(max_bytes - std::min(max_bytes, read_bytes));
-    }
     co_await Sleep(runtime_, Duration::zero());  // A local leader answers without suspending.
   }
 }

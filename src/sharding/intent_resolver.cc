@@ -76,7 +76,7 @@ void IntentResolver::ScanShards(TimePoint max_inquiry_time) {
   }
   const bool inquires_about_views =
       ++scan_count_ % kScansPerViewInquiry == 0 || max_inquiry_time == kNoDeadline;
-  for (const auto& [id, shard] : session->shards()) {
+  for (const auto& [id, shard] : session->active_shards()) {
     for (const auto& [view_id, entry] : shard->views().table().leases()) {
       if (inquires_about_views && entry.view.has_inheritance()) {
         StartOnce(view_keys_, {shard.get(), entry.view.inheritance().try_id()},

@@ -52,9 +52,6 @@ class Participant {
       DEED_CO_RETURN_IF_ERROR(
           co_await writer.WaitUntilEffective(writer.GetAppendedPosition(), deadline_));
     }
-    if (shard_->is_partial() && !step_.has_view() && !step_.has_fence()) {
-      DEED_CO_RETURN_IF_ERROR(co_await LoadLockedNames());
-    }
     DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(session_, shard_, deadline_));
     switch (step_.step_case()) {
       case pb::ShardRequest::kLock:
@@ -73,18 +70,13 @@ class Participant {
   }
 
  private:
-  // S38. A new leader has intents whose names it has not loaded.
-  Task<Status> LoadLockedNames() {
-    const TableLock* lock = control_.locks().Find(step_.try_id());
-    const pb::Scope& scope = lock != nullptr ? lock->intent.scope() : step_.lock().scope();
-    std::optional<std::vector<std::string>> names;
-    if (scope.prefixes().empty()) {
-      names.emplace(scope.names().begin(), scope.names().end());
-    }
-    return session_.part_loader().LoadNames(shard_, std::move(names), deadline_);
-  }
-
   Task<Result<pb::Reply>> ServeLock() {
+    if (step_.lock().mode() == pb::ShardRequest::RESHARD &&
+        shard_->state().part_table().flushable_bytes() >
+            session_.tuning().catalog.max_flush_bytes) {
+      co_return MakeError(StatusCode::kUnavailable, "{} must flush its parts first",
+                          QuoteText(FormatShardName(shard_->namespace_name())));
+    }
     uint64_t token = step_.lock_token();
     if (token == 0) {
       DEED_CO_ASSIGN_OR_RETURN(token, co_await AcquireLock());
@@ -181,6 +173,7 @@ class Participant {
     queued.intent.set_home_shard(lock.home_shard());
     *queued.intent.mutable_scope() = lock.scope();
     const uint64_t token = control_.locks().Add(std::move(queued)).token;
+    session_.RecordActivity(shard_);
     const auto is_other = [&](const TableLock& other) {
       return other.token != token &&
              (lock.mode() != pb::ShardRequest::NAMES || other.state != State::kQueued);
@@ -199,17 +192,13 @@ class Participant {
     reply.clear_parts();
     reply.clear_is_truncated();
     size_t size_bytes = 0;
-    const auto is_full = [&] { return reply.is_truncated() || reply.shard().has_unread_parts(); };
+    const auto is_full = [&] { return reply.is_truncated(); };
     const auto prepare_for_copy = [&](const PartPointer& part) {  // S123
       const std::optional<ErasureState>& erasure = shard_->state().part_table().erasure();
       return erasure && lock.mode() != pb::ShardRequest::RESHARD ? AddErasedEpochs(*erasure, part)
                                                                  : part;
     };
     const auto add = [&](const PartPointer& part) {
-      if (lock.has_max_read_bytes() && size_bytes >= lock.max_read_bytes()) {
-        reply.mutable_shard()->set_has_unread_parts(true);
-        return;
-      }
       if (size_bytes >= kMaxReplyPartBytes ||
           reply.parts_size() >= session_.tuning().max_parts_per_change) {
         reply.set_is_truncated(true);

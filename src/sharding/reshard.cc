@@ -16,55 +16,20 @@ namespace {
 // is far ahead would make a split slower than no split.
 constexpr uint64_t kMaxIdLeadMs = 10'000;
 
-// The root issues consecutive version indexes. While it shares a generation with children, the
-// shards that receive the names issue theirs this far above those that give them up.
-constexpr uint64_t kIndexGap = uint64_t{1} << 40;
-
-// Returns `map` with a mixed generation that has moved no further name.
-pb::ShardMap StartGeneration(pb::ShardMap map, uint32_t shard_count) {
-  pb::ShardMap::Generation next;
-  if (IsChangeIncomplete(map)) {
-    next = *map.generations().rbegin();
-    DEED_CHECK(next.shard_count() == shard_count);
-  } else {
-    next.set_shard_count(shard_count);
-    next.set_previous_shard_count(GetShardCount(map, GetCurrentGeneration(map)));
-  }
-  *map.add_generations() = std::move(next);
-  return map;
-}
-
-// The shards of both counts take part, and so does the root.
-ShareMap CreateShares(std::string_view namespace_name, const pb::ShardMap& new_map,
-                      uint64_t max_step_bytes) {
-  const pb::ShardMap::Generation& next = *new_map.generations().rbegin();
+// The old and the new shards take part, and so does the root.
+ShareMap CreateShares(std::string_view namespace_name, const pb::ShardMap& new_map) {
   ShardShare share{.generation = GetCurrentGeneration(new_map) - 1};
   share.lock.mutable_scope()->add_prefixes("");
   share.lock.set_mode(pb::ShardRequest::RESHARD);
   share.lock.set_reads_all_parts(true);
   share.lock.set_reads_all_contents(true);
-  share.lock.set_start_after(next.last_moved_name());
-  share.lock.set_max_read_bytes(max_step_bytes / next.previous_shard_count() + 1);
   ShareMap shares = {{ShardId(std::string(namespace_name)), share}};
-  for (const uint32_t number : GetShardNumbers(new_map, GetCurrentGeneration(new_map))) {
-    shares.emplace(ShardId(GetShardName(namespace_name, number)), share);
-  }
-  return shares;
-}
-
-// Extends `generation` to the names that all shards have read.
-void SetLastMovedName(const ShareMap& shares, pb::ShardMap::Generation& generation) {
-  std::optional<std::string_view> last_name;
-  for (const auto& [shard, share] : shares) {
-    if (share.locked.has_unread_parts()) {
-      const std::string_view name = share.read_parts.back()->name();
-      last_name = std::min(name, last_name.value_or(name));
+  for (const uint32_t generation : {share.generation, share.generation + 1}) {
+    for (const uint32_t number : GetShardNumbers(new_map, generation)) {
+      shares.emplace(ShardId(GetShardName(namespace_name, number)), share);
     }
   }
-  generation.set_last_moved_name(std::string(last_name.value_or("")));
-  if (!last_name) {
-    generation.clear_previous_shard_count();
-  }
+  return shares;
 }
 
 // S141: the new generation gets the properties, and divides the names by their delimiter. No change
@@ -102,27 +67,17 @@ Status SetMinIdTime(const ShareMap& shares, uint64_t now_ms, pb::ShardMap& map) 
 
 // S44: a shard issues indexes above those of the parts that it receives, and none that another
 // shard may issue.
-Status SetMinIndexes(const pb::ShardMap& map, bool is_first_step, ShareMap& shares) {
-  uint64_t root_index = 0;
-  uint64_t child_index = 0;
+Status SetMinIndexes(ShareMap& shares) {
+  uint64_t max_index = 0;
   for (const auto& [shard, share] : shares) {
-    uint64_t& index = GetShardNumber(shard.namespace_name()) == 0 ? root_index : child_index;
-    index = std::max(index, share.locked.position().index());
+    max_index = std::max(max_index, share.locked.position().index());
   }
-  const uint64_t max_index = std::max(root_index, child_index);
   if (max_index == 0) {  // It would count as written (S12).
     return MakeError(StatusCode::kUnavailable, "the namespace was never written");
   }
-  const uint32_t generation = GetCurrentGeneration(map);
-  if (IsChangeIncomplete(map) && GetShardNumbers(map, generation).front() == 0) {
-    uint64_t& receiver_index = GetShardCount(map, generation) == 1 ? root_index : child_index;
-    receiver_index = max_index + (is_first_step ? kIndexGap : 0);
-  } else {
-    root_index = child_index = max_index;
-  }
   for (auto& [shard, share] : shares) {
-    share.intent.set_min_index(child_index);
-    share.intent.set_min_root_index(root_index);
+    share.intent.set_min_index(max_index);
+    share.intent.set_min_root_index(max_index);
   }
   return {};
 }
@@ -155,9 +110,8 @@ Status PlanInheritedRuns(const pb::ShardMap& old_map, const pb::ShardMap& map, S
     if (runs.runs().empty()) {
       continue;
     }
-    if (IsChangeIncomplete(map) || std::ranges::any_of(shares, has_drops)) {
-      return MakeError(StatusCode::kUnavailable,
-                       "a flush or the purge of a drop must finish first");
+    if (std::ranges::any_of(shares, has_drops)) {
+      return MakeError(StatusCode::kUnavailable, "the purge of a drop must finish first");
     }
     if (std::ranges::any_of(runs.runs(), [&](const pb::CatalogRun& run) {
           return run.inheritance().is_narrowed() &&
@@ -184,22 +138,21 @@ Status PlanInheritedRuns(const pb::ShardMap& old_map, const pb::ShardMap& map, S
 
 }  // namespace
 
-Task<Status> RunReshardStep(const CommitTry::Dependencies& dependencies, SessionPointer session,
-                            ShardLeaderPointer home, const ShardPlan& plan, uint64_t max_step_bytes,
-                            TimePoint deadline) {
+Task<Status> RunReshard(const CommitTry::Dependencies& dependencies, SessionPointer session,
+                        ShardLeaderPointer home, const ShardPlan& plan, TimePoint deadline) {
   DEED_CHECK(plan.shard_count >= 1 && plan.shard_count <= kMaxShardCount);
-  const bool is_first_step = !IsChangeIncomplete(home->control().map());
   const pb::ShardMap old_map = home->control().map();
-  pb::ShardMap map = StartGeneration(old_map, plan.shard_count);
+  pb::ShardMap map = old_map;
+  map.add_generations()->set_shard_count(plan.shard_count);
   map.set_leader_capacity(static_cast<float>(plan.leader_capacity));
   CommitTry commit_try(dependencies, session, home);
   ShareMap& shares = commit_try.shares();
-  shares = CreateShares(GetNamespaceOfShard(home->namespace_name()), map, max_step_bytes);
+  shares = CreateShares(GetNamespaceOfShard(home->namespace_name()), map);
   DEED_CO_RETURN_IF_ERROR(co_await commit_try.LockShares(deadline));
-  SetLastMovedName(shares, *map.mutable_generations()->rbegin());
+
   InheritProperties(GetNamespaceOfShard(home->namespace_name()), shares, map);
   DEED_CO_RETURN_IF_ERROR(SetMinIdTime(shares, dependencies.runtime.GetWallTimeMs(), map));
-  DEED_CO_RETURN_IF_ERROR(SetMinIndexes(map, is_first_step, shares));
+  DEED_CO_RETURN_IF_ERROR(SetMinIndexes(shares));
   DEED_CO_RETURN_IF_ERROR(PlanInheritedRuns(old_map, map, shares));
   PlanMoves(map, commit_try.CreateTimestampMs(), shares);
   dependencies.runtime.Count<"shard.planned_steps">();

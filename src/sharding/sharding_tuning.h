@@ -26,8 +26,6 @@ struct ShardingTuning {
   // After a change, the backlog of its callers looks like further load for about this long.
   Duration min_split_interval = 5s;
   uint32_t max_shards_per_server = 1;
-  // A step of a split or a join stops the writes to a namespace while it moves these manifests.
-  uint64_t max_step_bytes = uint64_t{16} << 20;
 };
 
 }  // namespace deed

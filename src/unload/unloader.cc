@@ -34,6 +34,8 @@ constexpr size_t kMaxBatchStateBytes = size_t{32} << 20;
 constexpr size_t kMaxInlineStateBytes = size_t{64} << 10;
 constexpr Duration kStepTimeout = 30s;
 constexpr Duration kEvictionInterval = 100ms;
+constexpr int kMaxWriteGapFactor = 16;  // About two hours by default.
+constexpr int kAwaitedWriteGapCount = 4;
 // A slower store gets no load from unloading.
 constexpr Duration kMaxHealthyStall = 500ms;
 
@@ -172,9 +174,20 @@ class LogUnloader {
                               std::chrono::milliseconds(now_ms - std::min(now_ms, newest_ms)));
   }
 
+  // A table that a write has woken after a short time will probably be written again as soon. Each
+  // cycle of unloading and waking costs seven store writes.
+  Duration GetIdleTimeout(const ShardLeader& shard) const {
+    const auto gap = shard.GetIdleTimeBeforeAdoption();
+    const bool is_written_rarely = !tuning_.idle_timeout && gap > idle_timeout_ &&
+                                   gap < kMaxWriteGapFactor * idle_timeout_ &&
+                                   shard.state().last_index() > shard.adoption_index() &&
+                                   shard.state().part_table().GetUsage().bound_count > 0;
+    return is_written_rarely ? kAwaitedWriteGapCount * gap : idle_timeout_;
+  }
+
   bool IsIdle(const ShardLeader& shard) const {
     const Duration idle_duration = GetIdleDuration(shard);
-    if (idle_duration < idle_timeout_ ||
+    if (idle_duration < GetIdleTimeout(shard) ||
         runtime_.GetTime() - shard.adoption_time() < tuning_.min_led_time) {
       return false;
     }

@@ -135,28 +135,6 @@ TEST(CheckpointTest, CompressedSectionDecodesOnlyToItsStatedSize) {
   EXPECT_EQ(DecodeSection(section, std::string(built.payload)).code(), StatusCode::kCorrupt);
 }
 
-TEST(CheckpointTest, ScannedSnapshotEndsWithTheNamesThatChangedDuringTheScan) {
-  pb::Segment before = *MakeSegment(0, "table");
-  before.mutable_changes(0)->add_added()->set_name("before");
-  pb::Segment during = *MakeSegment(1, "table");
-  during.mutable_changes(0)->add_removed()->set_name("removed");
-  during.mutable_changes(0)->add_added()->set_name("added");
-  CheckpointInput input{
-      .log = kCheckpointedLog,
-      .segments = {Cord(before.SerializeAsString()), Cord(during.SerializeAsString())},
-      .scan_starts = {{{"table", 1}, 1}}};
-  input.snapshots[{"table", 1}] = {.last_index = 1};
-  const BuiltCheckpoint built = CheckpointBuilder(std::move(input), {}).BuildNext();
-  const pb::Checkpoint::TermState& term = built.metadata.terms(0);
-  ASSERT_EQ(term.snapshot_size(), 2);
-  EXPECT_EQ(term.deltas_size(), 0);
-  const Cord stored = built.payload.Subcord(term.snapshot(1).offset(), term.snapshot(1).size());
-  pb::SnapshotPiece piece;
-  ASSERT_TRUE(piece.ParseFromString(*DecodeSection(term.snapshot(1), std::string(stored))));
-  EXPECT_EQ(piece.ShortDebugString(),
-            R"(parts { name: "added" } removed_names: "removed" removed_names: "added")");
-}
-
 TEST(CheckpointTest, HoldStaysOpenUntilItIsReleased) {
   const pb::Checkpoint first = BuildNext({}, {MakeSegment(0, "table", 1)}, {"table"});
   const pb::Checkpoint second = BuildNext(first, {MakeSegment(1, "table")}, {});

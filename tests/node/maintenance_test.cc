@@ -128,29 +128,5 @@ TEST_F(MaintenanceTest, RepairReplacesACorruptDirectoryOfUnloadedNamespaces) {
   EXPECT_THAT(FindProblems(), IsEmpty());
 }
 
-TEST_F(MaintenanceTest, TermThatBeganPartialIsUnloadedOnlyAfterItsSnapshot) {
-  GetConfig().options.collector.is_enabled = false;
-  GetConfig().tuning.leader.log.min_summarized_bytes = 1;
-  sim::SimNode& first = cluster_.StartNode("first");
-  GetConfig().tuning.unload = {.idle_timeout = 100ms, .min_led_time = 100ms};
-  GetConfig().tuning.leader.adoption_checkpoint_delay = 5s;
-  sim::SimNode& second = cluster_.StartNode("second");
-  ASSERT_THAT(Publish(first, "table", "part"), IsCommitted());
-  RunFor(5s);
-  cluster_.CrashNode(first);
-
-  // The first checkpoint of the new term precedes the load of its parts.
-  OwnLog& own_log = second.core().components().own_log;
-  const auto is_adopted = [&] { return own_log.Find(ShardId("table")) != nullptr; };
-  second.core().components().directory.EstablishInBackground(ShardId("table"));
-  ASSERT_TRUE(cluster_.scheduler().RunUntil(is_adopted, 10s));
-  cluster_.server().SetFaults({{.key_prefix = GetBindingKey("table"), .read_error = 1}});
-  RunFor(6s);
-  ASSERT_EQ(cluster_.GetCounters().at("node.continued_terms"), 1);
-  cluster_.server().SetFaults({});
-  RunFor(1min);
-  EXPECT_EQ(cluster_.GetCounters().at("node.shards_unloaded"), 1);
-}
-
 }  // namespace
 }  // namespace deed

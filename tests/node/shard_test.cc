@@ -6,9 +6,12 @@
 #include <string>
 #include <vector>
 
+#include "catalog/internal_parts.h"
+#include "catalog/shard_map.h"
 #include "catalog/version.h"
 #include "cluster_fixture.h"
 #include "format/shard_name.h"
+#include "node/node_components.h"
 
 namespace deed {
 namespace {
@@ -20,9 +23,8 @@ constexpr size_t kShardNodeCount = 4;
 constexpr size_t kShardedPartCount = 20;
 
 struct ShardTest : testing::Test {
-  explicit ShardTest(uint64_t max_step_bytes = ShardingTuning().max_step_bytes) {
-    ShardingTuning& tuning = cluster.default_config().tuning.sharding;
-    tuning.max_step_bytes = max_step_bytes;
+  explicit ShardTest(size_t flush_bytes = CatalogTuning().flush_bytes) {
+    cluster.default_config().tuning.leader.catalog.flush_bytes = flush_bytes;
     cluster.default_config().options.max_shard_count = kShardNodeCount;
     cluster.default_config().options.split_load = 50;
     cluster.default_config().options.join_delay = 60s;
@@ -318,8 +320,8 @@ TEST_F(ShardTest, AListingPrefixDoesNotShowInternalParts) {
 }
 
 // A step moves a few hundred parts.
-struct SteppedShardTest : ShardTest {
-  SteppedShardTest() : ShardTest(/*max_step_bytes=*/40'000) {}
+struct FlushedShardTest : ShardTest {
+  FlushedShardTest() : ShardTest(/*flush_bytes=*/40'000) {}
 
   // Returns each part's name and version.
   std::set<std::string> ListVersions(const std::string& prefix) {
@@ -342,7 +344,7 @@ struct SteppedShardTest : ShardTest {
   }
 };
 
-TEST_F(SteppedShardTest, ALargeNamespaceIsSplitInShortStepsAndStaysSplit) {
+TEST_F(FlushedShardTest, ALargeNamespaceIsSplitWithAShortDelayAndIsJoinedAgain) {
   AddParts(2000);
   const std::set<std::string> versions = ListVersions("a");
   {
@@ -354,39 +356,48 @@ TEST_F(SteppedShardTest, ALargeNamespaceIsSplitInShortStepsAndStaysSplit) {
     EXPECT_LT(load.max_latency(), 1s);
     EXPECT_EQ(load.failed_count(), 0);
   }
-  EXPECT_GT(GetCounter("shard.further_steps"), 5);
+  EXPECT_GT(GetCounter("shard.splits"), 0);
   cluster.scheduler().RunFor(150s);
-  EXPECT_EQ(GetCounter("shard.joins"), 0);
+  EXPECT_GT(GetCounter("shard.joins"), 0);
   EXPECT_THAT(ListVersions(""), IsSupersetOf(versions));
 }
 
-// S44. The root issues consecutive indexes, so more than kMaxShardCount parts cover every child's.
-TEST_F(SteppedShardTest, TheRootAndTheChildrenOfAPartlySplitNamespaceIssueDisjointIndexes) {
+TEST_F(FlushedShardTest, AnIncompleteJoinOfFormat3IsFinished) {
   AddParts(2000);
-  const BackgroundLoad load(*nodes[1], "t");
-  ASSERT_TRUE(
-      cluster.scheduler().RunUntil([this] { return GetCounter("shard.further_steps") > 0; }, 30s));
-  Transaction transaction;
-  for (const char* prefix : {"A", "z"}) {  // Only the names with one of them have moved.
-    for (uint32_t index = 0; index < 2 * kMaxShardCount; ++index) {
-      transaction.mutations.emplace_back(
-          CreatePut(*nodes[0], "t", fmt::format("{}{}", prefix, index)));
-    }
-  }
-  EXPECT_THAT(Commit(*nodes[0], std::move(transaction)), IsCommitted());
-  const uint64_t step_count = GetCounter("shard.further_steps");
-  EXPECT_GT(ListVersions("").size(), 2000 + 4 * kMaxShardCount);
-  cluster.scheduler().RunFor(5s);
-  EXPECT_GT(GetCounter("shard.further_steps"), step_count) << "the split ended before the commit";
-}
-
-TEST_F(SteppedShardTest, AJoinInStepsKeepsAllVersions) {
   SplitUnderLoad();
   cluster.scheduler().RunFor(2s);
   const std::set<std::string> versions = ListVersions("");
-  const uint64_t step_count = GetCounter("shard.further_steps");
+  const uint64_t now_ms = nodes[0]->runtime().GetWallTimeMs();
+  for (sim::SimNode* node : nodes) {
+    const SessionPointer session = node->core().components().own_log.GetSession();
+    for (const auto& [id, shard] : session->shards()) {
+      pb::ShardMap map = shard->control().map();
+      const uint32_t previous_count = GetShardCount(map, GetCurrentGeneration(map));
+      pb::ShardMap::Generation& generation = *map.add_generations();
+      generation.set_shard_count(1);
+      generation.set_previous_shard_count(previous_count);
+      generation.set_last_moved_name("!");  // It precedes all parts.
+      generation.set_min_id_time_ms(now_ms);
+      Change change = shard->CreateChange();
+      change.header.set_is_relocation(true);
+      change.removed = {shard->state().FindPart(kMapPartName)};
+      change.added = {CreateControlPart(kMapPartName, map)};
+      session->Append({.changes = {std::move(change)}});
+    }
+  }
+  const uint64_t change_count = GetCounter("shard.planned_steps");
+  cluster.scheduler().RunFor(5s);
+  EXPECT_EQ(GetCounter("shard.planned_steps"), change_count + 1);
+  EXPECT_THAT(Publish(*nodes[1], "t", "later"), IsCommitted());
+  EXPECT_THAT(ListVersions(""), IsSupersetOf(versions));
+}
+
+TEST_F(FlushedShardTest, AJoinOfRunsKeepsAllVersions) {
+  SplitUnderLoad();
+  cluster.scheduler().RunFor(2s);
+  const std::set<std::string> versions = ListVersions("");
+  EXPECT_GT(GetCounter("catalog.flushes"), 0);
   WaitForJoin();
-  EXPECT_GT(GetCounter("shard.further_steps"), step_count);
   EXPECT_EQ(ListVersions(""), versions);
 }
 

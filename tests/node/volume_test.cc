@@ -1,4 +1,4 @@
-// Unloaded namespaces, deferred drops and partial takeovers (S36 to S38).
+// Unloaded namespaces, deferred drops (S36, S37) and takeovers of large tables.
 #include "format/keys.h"
 #include "fsck/fsck.h"
 #include "pool/binding.h"
@@ -88,6 +88,17 @@ TEST_F(VolumeTest, UnloadedNamespaceIsReadWithoutALeaderAndKeepsItsReceipts) {
   EXPECT_THAT(ListNames(other, "table"), ElementsAre("later", "part"));
 }
 
+TEST_F(VolumeTest, RarelyWrittenTableStaysLoadedUntilItsWritesEnd) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  for (int index = 0; index < 5; ++index) {
+    ASSERT_THAT(Publish(node, "table", fmt::format("part_{}", index)), IsCommitted());
+    RunFor(40s);
+  }
+  EXPECT_EQ(GetCounter("node.shards_unloaded"), 1);
+  RunFor(3min);
+  EXPECT_TRUE(IsTableUnloaded());
+}
+
 TEST_F(VolumeTest, DroppedNamespaceLosesItsReceiptsAndItsDirectoryEntry) {
   cluster_.default_config().options.pool_settings.receipt_retention = 60s;
   sim::SimNode& node = cluster_.StartNode("first");
@@ -155,8 +166,8 @@ TEST_F(VolumeTest, DeferredDropKeepsRevisionsAndSurvivesATakeover) {
 }
 
 TEST_F(VolumeTest, SuccessorCommitsBeforeItHasReadAllParts) {
-  GetTuning().leader.log.min_summarized_bytes = 4096;
-  GetTuning().leader.log.section_bytes = 64;
+  GetTuning().leader.catalog.flush_bytes = 4096;
+  GetTuning().leader.catalog.runs.block_bytes = 64;
   cluster_.default_config().options.collector.retention = 5min;
   sim::SimNode& node = cluster_.StartNode("first");
   sim::SimNode& other = cluster_.StartNode("second");
@@ -165,8 +176,7 @@ TEST_F(VolumeTest, SuccessorCommitsBeforeItHasReadAllParts) {
   cluster_.CrashNode(node);
 
   EXPECT_THAT(Commit(other, {{Remove{"table", "part_0007"}}}), IsCommitted());
-  EXPECT_EQ(GetCounter("node.partial_adoptions"), 1);
-  EXPECT_EQ(GetCounter("node.lookup_sections_read"), 1);
+  EXPECT_EQ(GetCounter("catalog.reads"), 2);  // An index and a block.
   EXPECT_THAT(Publish(other, "table", "part_0008"), IsRefused(Reason::kAlreadyExists));
   EXPECT_THAT(ListNames(other, "table"), SizeIs(100));
   RunFor(5s);
