@@ -26,6 +26,7 @@ struct ShardingTuning {
   // After a change, the backlog of its callers looks like further load for about this long.
   Duration min_split_interval = 5s;
   uint32_t max_shards_per_server = 1;
+  uint64_t max_step_bytes = 0;  // Unused.
 };
 
 }  // namespace deed
