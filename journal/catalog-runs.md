@@ -58,7 +58,14 @@ and shadows all precede a drop, so a listing of a dropped table reads nothing.
 
 Each is one run of real processes against the emulator, on a machine of 32 cores that other builds loaded to between 13 and 46.
 
-MEASUREMENTS
+| Case | Result | Target |
+|---|---|---|
+| A table of 600,000 parts of 10 files, at 2,000 publishes/s | Its leader has 80 to 140 MiB, and 224 MiB during a split. | Met at this size |
+| A split of that table into three shards | 320 ms. The p99 of the 10 s around it is 371 ms. The new shards then rewrite 0.5 GB. | Met |
+| The kill of its leader, without a split; 30 s after one | A p99 of 1.4 s; 1.0 s | Met |
+| A publish among 2,000 tables of 200 parts | 1.9 KB of checkpoints, without the runs | Met |
+| A takeover of 40,000 tables, at 700 publishes/s | The slowest publish takes 2.1 s. A quarter of the tables have no leader after 80 s. | Met for the active tables; 100,000 were not run |
+| Uploads for a part of 200 files, without compact file lists | 64 KB | Missed, and worse than 0.4.0: each run is stored twice. |
 
 ## Wrong guesses
 

@@ -83,9 +83,6 @@ Task<Status> ReplicaLoader::LoadUntilStable(TimePoint deadline) {
     if (!is_stable) {
       continue;
     }
-    if (status.code() == StatusCode::kCorrupt && std::exchange(allows_partial_, false)) {
-      continue;  // A complete load needs no summary.
-    }
     if (status.code() != StatusCode::kMissingObject) {
       has_state_ = status.ok();
       co_return status.ok() ? status
@@ -152,9 +149,6 @@ Task<Status> ReplicaLoader::LoadUnloadedTerm(ShardReplica& replica, TimePoint de
 }
 
 Task<Status> ReplicaLoader::Load(ShardReplica& replica, TimePoint deadline) {
-  if (GetOldestTermNumber(binding_.value) > last_term_.value_or(UINT64_MAX)) {
-    co_return MakeError(StatusCode::kUnavailable, "the binding has dropped term {}", *last_term_);
-  }
   if (replica.term() < GetOldestTermNumber(binding_.value)) {
     replica.Reset();
   }
@@ -203,7 +197,7 @@ Task<Status> ReplicaLoader::Load(ShardReplica& replica, TimePoint deadline) {
 Task<Status> ReplicaLoader::PreloadCurrentTerm(ShardReplica& replica, TimePoint deadline) {
   const pb::Binding::Term term = GetCurrentTerm(binding_.value);
   const std::shared_ptr<LogTail> tail = tail_cache_.Get({term.log_id()});
-  if (replica.term() != 0 || tail->view() != nullptr || term.log_id() == 0 || last_term_) {
+  if (replica.term() != 0 || tail->view() != nullptr || term.log_id() == 0) {
     co_return Status();
   }
   DEED_CO_ASSIGN_OR_RETURN(const auto checkpoint, co_await tail->GetCheckpoint(deadline));
@@ -211,7 +205,7 @@ Task<Status> ReplicaLoader::PreloadCurrentTerm(ShardReplica& replica, TimePoint 
       FindSnapshot(*checkpoint, {shard_.namespace_name(), term.term()});
   co_return entry == nullptr
       ? Status()
-      : co_await LoadCheckpoint(pool_, *checkpoint, *entry, replica, deadline, allows_partial_);
+      : co_await LoadCheckpoint(pool_, *checkpoint, *entry, replica, deadline);
 }
 
 Task<Result<ReplicaLoader::ViewMap>> ReplicaLoader::RefreshViews(uint64_t first_term,
@@ -219,8 +213,7 @@ Task<Result<ReplicaLoader::ViewMap>> ReplicaLoader::RefreshViews(uint64_t first_
   std::vector<pb::Binding::Term> terms;
   std::map<LogId, std::shared_ptr<LogTail>> tails;
   for (const pb::Binding::Term& term : binding_.value.terms()) {
-    if (term.term() >= first_term && term.term() <= last_term_.value_or(UINT64_MAX) &&
-        term.log_id() != 0) {
+    if (term.term() >= first_term && term.log_id() != 0) {
       terms.push_back(term);
       tails.emplace(LogId{term.log_id()}, tail_cache_.Get({term.log_id()}));
     }
@@ -259,8 +252,8 @@ Task<Status> ReplicaLoader::LoadTerm(ShardReplica& replica, uint64_t term, const
                         GetHeadKey({binding_.value.terms(index).log_id()}), term);
   }
   if (entry != nullptr) {
-    DEED_CO_RETURN_IF_ERROR(co_await LoadCheckpoint(pool_, *view.checkpoint, *entry, replica,
-                                                    deadline, allows_partial_));
+    DEED_CO_RETURN_IF_ERROR(
+        co_await LoadCheckpoint(pool_, *view.checkpoint, *entry, replica, deadline));
   }
   replica.PassCheckpoint(view.checkpoint->position(), /*is_released=*/false);
   co_return co_await LoadSegments(pool_.runtime, view.segments, replica);

@@ -39,12 +39,8 @@ class ReplicaLoader {
   // show (S11). Requires a successful Refresh, and that none is running.
   Task<Status> CatchUp(TimePoint deadline);
 
-  // Lets later calls of Refresh produce a partial replica, which only a leader can use (S38).
-  void AllowPartialState() { allows_partial_ = true; }
   // For a caller that uses only a state whose term has ended. See LogTail::PollView.
   void AllowUncheckedEnd() { allows_unchecked_end_ = true; }
-  // Makes Refresh load the state at the end of `term`. That term must have ended.
-  void SetLastTerm(uint64_t term) { last_term_ = term; }
 
   // Returns false unless the accessors still describe a successful Refresh, maybe a later one.
   bool has_state() const { return has_state_; }
@@ -82,10 +78,8 @@ class ReplicaLoader {
   PoolAccess& pool_;
   LogTailCache& tail_cache_;
   const ShardId shard_;
-  bool allows_partial_ = false;
   bool allows_unchecked_end_ = false;
   bool has_state_ = false;
-  std::optional<uint64_t> last_term_;
   BindingRevision binding_;
   std::optional<BindingRevision> verified_binding_;  // Read after the views of the current load.
   MarkerSummary marker_;

@@ -111,7 +111,7 @@ Task<Status> UndoOverlap(Runtime& runtime, uint64_t delta_start, ShardReplica& r
 
 Task<Status> LoadCheckpoint(PoolAccess& pool, const pb::Checkpoint& checkpoint,
                             const pb::Checkpoint::TermState& entry, ShardReplica& replica,
-                            TimePoint deadline, bool /*allows_partial*/) {
+                            TimePoint deadline) {
   const LogId log{checkpoint.log_id()};
   DEED_CHECK(!entry.is_continuation() || replica.term() == entry.term());
   std::vector<Section> pieces;

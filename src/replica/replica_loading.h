@@ -21,7 +21,7 @@ namespace deed {
 // that `replica` is in its term.
 Task<Status> LoadCheckpoint(PoolAccess& pool, const pb::Checkpoint& checkpoint,
                             const pb::Checkpoint::TermState& entry, ShardReplica& replica,
-                            TimePoint deadline, bool /*allows_partial*/ = false);
+                            TimePoint deadline);
 
 // Applies the changes of `replica.term()` in those `segments` that `replica` has not passed.
 Task<Status> LoadSegments(Runtime& runtime, const std::vector<SegmentPointer>& segments,
