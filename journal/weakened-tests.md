@@ -161,6 +161,9 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `PauseStopsTheRepackOfUnconfirmedObjects` and the script `paused_collector_repacks_unconfirmed_objects` are deleted | Replaced | That repack is gone. `PauseStopsTheRepackOfARequest` tests the pause, and that the repack follows its end. |
 | The mutant `erasure_ignores_pending_entries` is deleted | Replaced | Six mutants cover the new rules. |
 | `CatalogRunTest` does not unload its table | Equal | A table with runs could not be unloaded before, and unloaded shards are not joined. |
+| `sim/operation_id_scenario.cc` closes the claim lease in `ReleaseShard`, loses claims, and rejects `aborted` without an abort; `id_claims.pml` checks the same | Stricter; not reviewed | S139, S140. The pattern of the mutant `release_drops_inherited_lease` follows the code. |
+| `sim/transaction_oracle.cc` ignores the mutations of properties; `sim/load/ledger.cc` tracks them | As strict; not reviewed | Only `deed-sim --engine` sends them, and it has its own oracle. |
+| The workloads `guarded_inserts.json` (now with 64 partitions) and `partitioned_table.json` set `uses_properties` | Another workload; not reviewed | They use the shard key. `"uses_properties": 0` gives the earlier calls. |
 | `TellsSlowFromBusyAndIgnoresOnePause` varies the duration of fixed work instead of the rate of operations | Follows the design | An unchanged rate on a fast core was the false degradation of a successor, and must now count as busy. |
 | `BusyLogsMergeAndReadersLearnTheRoutesByGossip` expects no merge until 1 s before `min_uncongested_duration`, instead of 5 s | As strict | That duration is now 5 s. |
 

@@ -1,6 +1,7 @@
 // Validation of the names that users supply.
 #pragma once
 
+#include <array>
 #include <string>
 #include <string_view>
 
@@ -21,5 +22,14 @@ std::string QuoteText(std::string_view text);
 
 // Returns true for a namespace that deedstore itself writes, such as that of a backup's state.
 inline bool IsInternalNamespace(std::string_view name) { return name.starts_with(".deed-"); }
+
+// The import markers' namespace sorts after that of the parts, which so is the home of each import
+// (S13). The second one starts with the greatest code point, for names that are not ASCII.
+inline constexpr std::array<std::string_view, 2> kMarkerNamespaces = {"~deed-import",
+                                                                      "\U0010FFFF~deed-import"};
+
+inline bool IsMarkerNamespace(std::string_view name) {
+  return name == kMarkerNamespaces[0] || name == kMarkerNamespaces[1];
+}
 
 }  // namespace deed

@@ -124,7 +124,10 @@ void Draft::MoveChangesTo(std::vector<Change>& changes, uint64_t time_ms, int ma
   }
   if (properties_ != view_.properties) {  // Last, so that the view of a drop gets the old ones.
     changes.emplace_back(CreateChange(time_ms)).header.set_is_relocation(true);
-    ReplaceProperties(view_.parts, *properties_, changes.back());
+    pb::Properties properties = *properties_;
+    properties.set_min_index(last_index_);
+    properties.set_time_ms(time_ms);
+    ReplaceProperties(view_.parts, properties, changes.back());
   }
 }
 

@@ -11,6 +11,9 @@
 
 namespace deed {
 
+// A detail of the kNotFound of a read of the properties.
+struct DeletedNamespace {};
+
 // Sets no version.
 pb::Properties EncodeProperties(const NamespaceProperties& properties);
 

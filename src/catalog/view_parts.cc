@@ -87,6 +87,19 @@ PartPointer CreateRetainedPart(const SerializedPart& part, uint64_t removal_posi
 
 bool HasRetainedParts(const PartTable& table) { return table.GetUsage().retained_count > 0; }
 
+bool HasRetainedContent(const PartTable& table) {
+  pb::Properties current;
+  if (const PartPointer part = table.FindResident(kPropertiesPartName)) {
+    ParseControlPart(*part, current);
+  }
+  bool has_content = HasRetainedParts(table);
+  VisitViews(table, [&](const PartPointer& /*part*/, const pb::View& view) {
+    const pb::Properties& copy = view.has_drop() ? view.drop().properties() : view.properties();
+    has_content |= copy.has_version() && copy.change_count() != current.change_count();
+  });
+  return has_content;
+}
+
 PartPointer FindRetainedPart(const PartTable& table, std::string_view name,
                              std::string_view version, BlockSet& blocks) {
   PartCursor cursor(table, {.prefix = fmt::format("{}{}{}", kRetainedPrefix, name, '\0')}, blocks);

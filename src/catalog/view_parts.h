@@ -39,6 +39,8 @@ struct RetainedName {
 PartPointer CreateRetainedPart(const SerializedPart& part, uint64_t removal_position);
 
 bool HasRetainedParts(const PartTable& table);
+// Also returns true if a view has replaced properties, which an erasure must end (S145).
+bool HasRetainedContent(const PartTable& table);
 
 // Returns the retained version with its original name, or null.
 PartPointer FindRetainedPart(const PartTable& table, std::string_view name,

@@ -100,7 +100,10 @@ Task<Result<S3BucketInfo>> PoolBackend::GetBucket(const S3Request& request) {
 Task<Status> PoolBackend::CreateBucket(const S3Request& request) {
   // It changes no part, so its outcome does not matter, and a retry may execute it again.
   const PoolClient client = GetClient(request).WithoutInvocation();
-  co_return (co_await client.Commit({Require{request.bucket, "any"}})).status();
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_deleted, co_await client.IsDeleted(request.bucket));
+  const Mutation mutation = is_deleted ? Mutation(SetProperties{request.bucket, {}})
+                                       : Mutation(Require{request.bucket, "any"});
+  co_return (co_await client.Commit({mutation})).status();
 }
 
 Task<Status> PoolBackend::DeleteBucket(const S3Request& request) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/properties.h"
 #include "deed/limits.h"
 #include "gateway/object_mapping.h"
 #include "s3_server/s3_error.h"
@@ -111,6 +112,16 @@ Task<Result<PartPage>> PoolClient::ListParts(std::string namespace_name,
   MemoryReservation memory(account_);
   co_return co_await service_.ListParts(std::move(namespace_name), std::move(options), memory,
                                         service_.GetDeadline(timeout_));
+}
+
+Task<Result<bool>> PoolClient::IsDeleted(std::string namespace_name) const {
+  const Status status =
+      (co_await service_.GetProperties(std::move(namespace_name), service_.GetDeadline(timeout_)))
+          .status();
+  if (!status.ok() && status.code() != StatusCode::kNotFound) {
+    co_return status;
+  }
+  co_return status.GetDetail<DeletedNamespace>() != nullptr;
 }
 
 Task<Result<NamespacePage>> PoolClient::ListNamespaces(ListOptions options) const {

@@ -41,6 +41,7 @@ class PoolClient {
   Task<Result<SharedPart>> FindPart(std::string namespace_name, std::string name) const;
   Task<Result<bool>> AreNamesAbsent(const std::vector<Mutation>& removes) const;
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options) const;
+  Task<Result<bool>> IsDeleted(std::string namespace_name) const;
   // Returns each bucket for which the namespace `get_namespace(bucket)` was ever written.
   Task<Result<std::vector<std::string>>> ListBuckets(
       std::string (*get_namespace)(const std::string& bucket)) const;

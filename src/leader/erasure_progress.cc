@@ -13,7 +13,7 @@ namespace {
 
 bool HasOnlyLiveParts(const ShardLeader& shard) {
   const PartTable& table = shard.state().part_table();
-  return !shard.HasTries() && !table.has_drops() && !HasRetainedParts(table);
+  return !shard.HasTries() && !table.has_drops() && !HasRetainedContent(table);
 }
 
 // The parts of a split or a join keep their spans as they are, so their epochs are unknown.

@@ -36,7 +36,7 @@ std::vector<PartPointer> ShardViews::PlanExpiry(TimePoint now, uint64_t erasure_
     started_erasure_number_ = erasure_request_number;
     sweep_start_.reset();
     is_sweep_due_ = true;
-    if (HasRetainedParts(state_.part_table()) || HasFormerRuns(state_.part_table()) ||
+    if (HasRetainedContent(state_.part_table()) || HasFormerRuns(state_.part_table()) ||
         HasFormerRuns(state_.part_table()) || state_.part_table().has_drops()) {
       min_index = state_.last_index();
     }

@@ -41,8 +41,8 @@ Result<pb::Reply> PlanOpening(LogSession& session, ShardLeader& shard, const pb:
   pb::View& view = *reply.mutable_shard()->add_views() = session.CreateView(shard);
   view.set_id(step.id());
   view.set_lease_ms(step.lease_ms());
-  if (shard.control().IsFirstShard()) {
-    *reply.mutable_shard()->mutable_properties() = shard.control().properties();
+  if (shard.control().IsFirstShard() && shard.control().properties().has_version()) {
+    *view.mutable_properties() = shard.control().properties();
   }
   change.added.push_back(CreateViewPart(view));
   return reply;

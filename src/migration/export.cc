@@ -103,10 +103,6 @@ class ExportRun {
     // Shares on separate disks get the same id.
     const std::string export_id = EncodeHex(
         ViewBytes(ComputeSha256(FormatJson(EncodeSettings(options_, view.id, "")))).substr(0, 8));
-    if (!options_.view_id.empty()) {  // Only the opening of a view returns its properties.
-      DEED_CO_ASSIGN_OR_RETURN(view.properties,
-                               co_await node_.FindProperties(options_.namespace_name));
-    }
     Json settings = EncodeSettings(options_, view.id, export_id);
     if (view.properties) {
       settings[kExportPropertiesField] = EncodePropertyFields(view.properties->properties);

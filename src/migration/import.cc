@@ -26,23 +26,17 @@ class ImportRun {
     DEED_CO_RETURN_IF_ERROR(
         co_await VisitSourceParts(node_.runtime(), source_, options_.part_depth, options_.selection,
                                   options_.checks_md5, std::bind_front(&ImportRun::AddPart, this),
-                                  std::bind_front(&ImportRun::ImportProperties, this)));
+                                  std::bind_front(&PartImporter::PlanProperties, &importer_)));
     DEED_CO_RETURN_IF_ERROR(co_await pipeline_.Finish());
+    if (!has_source_parts_) {
+      DEED_CO_RETURN_IF_ERROR(co_await importer_.CommitProperties());
+    }
     co_return pipeline_.report();
   }
 
  private:
-  // A namespace that has properties keeps them, since a repeated import must not undo their change.
-  Task<Status> ImportProperties(NamespaceProperties properties) const {
-    DEED_CO_ASSIGN_OR_RETURN(
-        const Outcome outcome,
-        co_await node_.Commit({SetProperties{options_.namespace_name, std::move(properties)}}));
-    co_return outcome.kind == OutcomeKind::kCommitted || outcome.reason == Reason::kAlreadyExists
-        ? Status()
-        : Status(StatusCode::kPreconditionFailed, outcome.message);
-  }
-
   Task<Status> AddPart(PlainPart part, Status error) {
+    has_source_parts_ = true;
     std::string name = part.name;
     const uint64_t memory_bytes = std::max(GetSourceBufferBytes(source_, part.GetSize()),
                                            std::min(part.GetSize(), kMinLargePartMemoryBytes));
@@ -86,6 +80,7 @@ class ImportRun {
   const NodeClient& node_;
   Source& source_;
   const ImportOptions options_;
+  bool has_source_parts_ = false;
   PartPipeline pipeline_{node_.runtime(),
                          options_.pipeline,
                          node_.timeout(),

@@ -26,10 +26,6 @@ std::string ComputeShortDigest(std::string_view text) {
 
 }  // namespace
 
-bool IsMarkerNamespace(std::string_view namespace_name) {
-  return std::ranges::find(kMarkerNamespaces, namespace_name) != kMarkerNamespaces.end();
-}
-
 std::string GetImportMarkerPrefix(std::string_view namespace_name) {
   return ComputeShortDigest(namespace_name) + '/';
 }

@@ -6,17 +6,12 @@
 #include <string>
 #include <string_view>
 
+#include "base/names.h"
 #include "copy/node_client.h"
 #include "migration/source_parts.h"
 
 namespace deed {
 
-// The markers' namespace sorts after that of the parts, which so is the home of each import (S13).
-// The second one starts with the greatest code point, for names that are not ASCII.
-inline constexpr std::array<std::string_view, 2> kMarkerNamespaces = {"~deed-import",
-                                                                      "\U0010FFFF~deed-import"};
-
-bool IsMarkerNamespace(std::string_view namespace_name);
 // Returns the start of the names of all markers of `namespace_name`. It ends with their only slash.
 std::string GetImportMarkerPrefix(std::string_view namespace_name);
 

@@ -57,7 +57,31 @@ Task<Status> PartImporter::Start() {
   co_return Status();
 }
 
-Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) const {
+Task<Status> PartImporter::PlanProperties(NamespaceProperties properties) {
+  DEED_CO_ASSIGN_OR_RETURN(const auto stored,
+                           co_await node_.FindProperties(options_.namespace_name));
+  if (!stored) {
+    pending_properties_ = std::move(properties);
+  } else if (stored->properties.attributes != properties.attributes) {
+    has_other_attributes_ = true;
+  }
+  co_return Status();
+}
+
+Task<Status> PartImporter::CommitProperties() {
+  if (!pending_properties_) {
+    co_return Status();
+  }
+  const SetProperties set{options_.namespace_name, *pending_properties_};
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await node_.Commit({set}));
+  if (outcome.kind != OutcomeKind::kCommitted && outcome.reason != Reason::kAlreadyExists) {
+    co_return Status(StatusCode::kPreconditionFailed, outcome.message);
+  }
+  pending_properties_.reset();
+  co_return Status();
+}
+
+Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
   const auto find_part = [&] { return node_.TryFindPart(options_.namespace_name, part.name); };
   TaskScope lookups(node_.runtime());
   const Future<Result<bool>> marker_lookup = SpawnFuture(lookups, record_.HasMarker(part.name));
@@ -71,7 +95,13 @@ Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) const {
                                                          : IsAbsentNameSkipped(has_marker));
   std::vector<Mutation> mutations;
   if (!is_skipped) {
+    if (has_other_attributes_ && !options_.overwrites) {
+      co_return Status(StatusCode::kPreconditionFailed,
+                       "the properties of the namespace have other attributes than those of the "
+                       "export; --overwrite imports the part under them");
+    }
     DEED_CO_ASSIGN_OR_RETURN(Put put, co_await UploadPart(part));
+    DEED_CO_RETURN_IF_ERROR(co_await CommitProperties());
     put.if_version = stored ? std::optional(stored->info.version) : std::nullopt;
     mutations.emplace_back(std::move(put));
   }

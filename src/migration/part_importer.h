@@ -23,9 +23,15 @@ class PartImporter {
   // Call it before ImportPart.
   Task<Status> Start();
 
+  // Takes the properties of the source, before ImportPart. A namespace that has properties keeps
+  // them, since a repeated import must not undo their change.
+  Task<Status> PlanProperties(NamespaceProperties properties);
+  // ImportPart calls it before it binds a part, so an import that binds none changes nothing.
+  Task<Status> CommitProperties();
+
   // It is safe to repeat. Fails with kPreconditionFailed if the name has other content, or may have
   // been removed after an import.
-  Task<Result<PartResult>> ImportPart(const PlainPart& part) const;
+  Task<Result<PartResult>> ImportPart(const PlainPart& part);
 
  private:
   // Returns true if an absent name is skipped, and false if it is imported.
@@ -46,6 +52,8 @@ class PartImporter {
   const ImportOptions& options_;
   const BatchConsumer byte_counter_;
   const ImportRecord record_{node_, options_.namespace_name};
+  std::optional<NamespaceProperties> pending_properties_;
+  bool has_other_attributes_ = false;  // In the properties of the namespace.
   bool was_namespace_empty_ = false;
   // Every name that was ever imported has a marker. Otherwise this run writes no markers either,
   // since they would make a later run trust the record.

@@ -458,7 +458,8 @@ Task<Result<VersionedProperties>> NodeCore::GetProperties(std::string namespace_
   if (std::optional<VersionedProperties> properties = DecodeProperties(stored)) {
     co_return *std::move(properties);
   }
-  co_return Status(StatusCode::kNotFound, DescribeAbsentProperties(namespace_name, stored));
+  const Status error(StatusCode::kNotFound, DescribeAbsentProperties(namespace_name, stored));
+  co_return stored.is_deleted() ? error.WithDetail(DeletedNamespace{}) : error;
 }
 
 Task<Result<View>> NodeCore::OpenView(OpenViewRequest request) {

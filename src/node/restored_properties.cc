@@ -12,17 +12,32 @@ namespace deed {
 Task<Status> RestoreProperties(NodeCore& node, RestoreRequest request, std::string revision) {
   NodeComponents& components = node.components();
   const TimePoint deadline = components.runtime.GetTime() + ClampTimeout(request.timeout);
-  DEED_CO_ASSIGN_OR_RETURN(
-      const pb::Properties target,
-      co_await components.sharded_reader.ReadProperties(request.to_namespace, deadline));
-  if (DecodeProperties(target) || IsInternalNamespace(request.to_namespace)) {
+  if (IsInternalNamespace(request.to_namespace)) {
     co_return Status();
   }
   DEED_CO_ASSIGN_OR_RETURN(
-      const pb::Properties source,
-      co_await components.revisions.FindProperties(request.namespace_name, revision, deadline));
-  const std::optional<VersionedProperties> restored = DecodeProperties(source);
-  if (!restored && !target.is_deleted()) {
+      const pb::Properties target,
+      co_await components.sharded_reader.ReadProperties(request.to_namespace, deadline));
+  const std::optional<VersionedProperties> existing = DecodeProperties(target);
+  if (existing && request.keeps_existing) {
+    co_return Status();
+  }
+  const Result<pb::Properties> source =
+      co_await components.revisions.FindProperties(request.namespace_name, revision, deadline);
+  if (source.code() == StatusCode::kExpired) {
+    co_return MakeError(StatusCode::kPreconditionFailed,
+                        "{}; set those of namespace {}, and pass keep_existing (--keep-existing)",
+                        source.status().message(), QuoteText(request.to_namespace));
+  }
+  DEED_CO_RETURN_IF_ERROR(source.status());
+  const std::optional<VersionedProperties> restored = DecodeProperties(*source);
+  if (existing && restored && existing->properties.attributes != restored->properties.attributes) {
+    co_return MakeError(StatusCode::kPreconditionFailed,
+                        "the properties of namespace {} have other attributes than those of the "
+                        "state; keep_existing (--keep-existing) accepts that",
+                        QuoteText(request.to_namespace));
+  }
+  if (existing || (!restored && !target.is_deleted())) {
     co_return Status();
   }
   const SetProperties set{request.to_namespace,

@@ -56,7 +56,7 @@ std::optional<UnloadedEntry> CreateUnloadedEntry(const ShardId& shard, uint64_t 
     entry.set_wake_time_ms(entry.wake_time_ms() == 0 ? time_ms
                                                      : std::min(entry.wake_time_ms(), time_ms));
   }
-  entry.set_has_retained_parts(HasRetainedParts(state.part_table()));
+  entry.set_has_retained_parts(HasRetainedContent(state.part_table()));
   return entry;
 }
 

@@ -50,7 +50,8 @@ Status ValidateAttributes(const auto& message, size_t max_byte_count) {
 
 Status ValidateProperties(const pb::Mutation& mutation) {
   const pb::Properties& properties = mutation.properties();
-  if (IsInternalNamespace(mutation.source_namespace())) {
+  if (IsInternalNamespace(mutation.source_namespace()) ||
+      IsMarkerNamespace(mutation.source_namespace())) {
     return MakeError(StatusCode::kInvalidArgument,
                      "namespace {} is internal; it has no properties and cannot be deleted",
                      QuoteText(mutation.source_namespace()));

@@ -52,6 +52,12 @@ uint64_t GetExpiryTimeMs(const std::vector<pb::View>& shard_views) {
                           }));
 }
 
+// S145. The indexes of the first shard rise across splits and joins (S44).
+bool IsLaterThan(const pb::Properties& properties, const pb::RevisionToken& revision) {
+  return properties.min_index() > revision.shards(0).position().index() ||
+         (revision.has_max_time_ms() && properties.time_ms() > revision.max_time_ms());
+}
+
 Status MakeNotRetainedError(const RestoreRequest& request) {
   return MakeError(StatusCode::kExpired,
                    "the state of namespace {} {} is not retained; `deed view ls` shows the drops "
@@ -126,26 +132,33 @@ Task<Result<pb::Properties>> RevisionFinder::FindProperties(std::string namespac
       TokenCodec(pool_id_, namespace_name).DecodeRevision("revision", revision));
   DEED_CO_ASSIGN_OR_RETURN(pb::Properties properties,
                            co_await shards_.ReadProperties(namespace_name, deadline));
-  if (!properties.has_version() || token.shards().empty()) {
+  if (!properties.has_version() || token.shards().empty() || !IsLaterThan(properties, token)) {
     co_return properties;
   }
   pb::ViewQuery query;
   query.set_lists_views(true);
   DEED_CO_ASSIGN_OR_RETURN(const History history,
                            co_await QueryShards(namespace_name, query, deadline));
-  uint64_t min_index = UINT64_MAX;
+  bool precedes_all_versions = properties.change_count() == 1;
   for (const std::vector<pb::View>& shard_views : history.views) {
-    // The indexes of the first shard rise across splits and joins (S44).
     const pb::View& view = shard_views.front();
-    const uint64_t index = view.position().index();
-    const bool is_later = token.has_max_time_ms() ? view.drop().time_ms() > token.max_time_ms()
-                                                  : index >= token.shards(0).position().index();
-    if (view.drop().has_properties() && is_later && index < min_index) {
-      min_index = index;
-      properties = view.drop().properties();
+    const pb::Properties& stored = view.has_drop() ? view.drop().properties() : view.properties();
+    const bool is_view_later = token.has_max_time_ms()
+                                   ? view.drop().time_ms() > token.max_time_ms()
+                                   : view.position().index() >= token.shards(0).position().index();
+    if (IsLaterThan(stored, token)) {
+      precedes_all_versions |= stored.change_count() == 1;
+    } else if (is_view_later && stored.has_version()) {
+      co_return stored;
     }
   }
-  co_return properties;
+  if (precedes_all_versions) {
+    co_return pb::Properties();
+  }
+  co_return MakeError(StatusCode::kExpired,
+                      "the properties of namespace {} have changed since that state, and no view "
+                      "retains the earlier ones",
+                      QuoteText(namespace_name));
 }
 
 Task<Result<ViewList>> RevisionFinder::ListViews(std::string namespace_name, TimePoint deadline) {

@@ -26,7 +26,7 @@ class RevisionFinder {
   // shows whether the revision is retained.
   Task<Result<RestoreReport>> FindRestorePoint(RestoreRequest request, TimePoint deadline);
 
-  // Returns those before the first drop of all parts after `revision`, or else the current ones.
+  // Returns those of `revision`. Fails with kExpired unless they are current or in a view (S145).
   Task<Result<pb::Properties>> FindProperties(std::string namespace_name, std::string revision,
                                               TimePoint deadline);
 

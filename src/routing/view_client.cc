@@ -186,7 +186,7 @@ View ViewClient::DecodeReplies(const std::string& namespace_name, const Replies&
     shard_views.push_back(reply.shard().views(0));
   }
   View view = DecodeView(pool_id_, namespace_name, shard_views);
-  view.properties = DecodeProperties(replies.front().shard().properties());
+  view.properties = DecodeProperties(shard_views.front().properties());
   return view;
 }
 

@@ -127,7 +127,8 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
   removed.erase(std::ranges::unique(removed, {}, &SerializedPart::name).begin(), removed.end());
   const bool is_deferred_drop = IsDeferredDrop(input);
   if (removed.empty() && !is_deferred_drop && staged.empty() && intent.version_count() == 0 &&
-      !intent.has_map() && intent.share_count() == 0 && intent.partner_ids().empty()) {
+      !intent.has_map() && !intent.has_properties() && intent.share_count() == 0 &&
+      intent.partner_ids().empty()) {
     return;
   }
   const uint32_t shard_number = GetShardNumber(input.header.namespace_name());
@@ -261,7 +262,12 @@ std::vector<Change> PlanResolution(const ResolutionInput& input) {
       input.parts.FindResident(GetTryPartName(kIntentPrefix, input.intent.try_id())));
   DEED_CHECK(last.removed.back() != nullptr);
   if (input.is_committed && input.intent.has_properties()) {
-    ReplaceProperties(input.parts, input.intent.properties(), last);
+    pb::Properties properties = input.intent.properties();
+    if (!input.intent.has_map()) {  // A split or a join only copies them.
+      properties.set_min_index(position);
+      properties.set_time_ms(input.intent.time_ms());
+    }
+    ReplaceProperties(input.parts, properties, last);
   }
   if (input.is_committed && input.intent.has_map()) {
     if (PartPointer old_map = input.parts.FindResident(kMapPartName)) {

@@ -86,7 +86,7 @@ Task<Result<bool>> RetainsPartsAfterTerm(PoolAccess& pool, ShardId shard, uint64
   }
   DEED_CO_ASSIGN_OR_RETURN(const ShardReplica replica,
                            co_await DecodeMarker(pool.runtime, shard, std::move(marker)));
-  co_return HasRetainedParts(replica.state().part_table());
+  co_return HasRetainedContent(replica.state().part_table());
 }
 
 }  // namespace

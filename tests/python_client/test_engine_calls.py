@@ -120,6 +120,40 @@ def test_properties_and_ttls_survive_an_export(cluster, client, namespace, tmp_p
         assert_is_table(client, f"{namespace}.copy")
 
 
+def test_a_restore_never_pairs_parts_with_other_properties(client, namespace):
+    create_table(client, namespace)
+    view = client.open_view(namespace)
+    change = deed.SetProperties(namespace, {"a": "b"}, overwrite=True)
+    before = expect_committed(client.commit([change])).operation_id
+    client.restore(namespace, f"{namespace}.copy", before=before)
+    assert_is_table(client, f"{namespace}.copy")
+    other = f"{namespace}.other"
+    expect_committed(client.commit([deed.SetProperties(other, {"c": "d"})]))
+    with pytest.raises(deed.DeedError, match="other attributes"):
+        client.restore(namespace, other, before=before)
+    client.release_view(view)
+    with pytest.raises(deed.DeedError, match="no view retains"):
+        client.restore(namespace, f"{namespace}.late", before=before)
+    assert client.restore(namespace, other, before=before, keep_existing=True).part_count == 2
+
+
+def test_only_an_import_of_parts_sets_the_properties(cluster, client, namespace, tmp_path):
+    create_table(client, namespace)
+    view = client.open_view(namespace)
+    expect_committed(client.commit([deed.DeleteNamespace(namespace)]))
+    cluster.run_deed("export", namespace, tmp_path / "export", "--view", view.view_id)
+    copy = f"{namespace}.copy"
+    arguments = ("import", copy, tmp_path / "export")
+    cluster.run_deed(*arguments)
+    assert_is_table(client, copy)
+    expect_committed(client.commit([deed.DeleteNamespace(copy)]))
+    cluster.run_deed(*arguments, exit_code=1)
+    assert list(client.list_namespaces(prefix=copy)) == []
+    expect_committed(client.commit([deed.SetProperties(copy, {"a": "b"})]))
+    assert b"other attributes" in cluster.run_deed(*arguments, "--restart", exit_code=1).stderr
+    assert list_names(client, copy) == []
+
+
 def test_a_backup_follows_properties_ttls_and_deletions(start_cluster):
     source = start_cluster(1, "--in-memory", "--latency", "express")
     options = ("--pool", "s3://deed/backup", "--endpoint", source.endpoint, "--json")

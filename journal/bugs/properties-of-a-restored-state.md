@@ -1,0 +1,21 @@
+# Restores, exports and imports paired parts with other properties
+
+Found by an independent tester. Tests: `tests/python_client/test_engine_calls.py`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A restore or `export --view` returned old parts with the current properties | Properties had no position, and only the view of a drop had a copy | S145. Without a copy, the restore fails. |
+| A restore or an import into an empty table with another schema succeeded | It ignored the target's properties | It compares the attributes |
+| A failed import set properties, and created a deleted table again | It set them before it checked any part | It sets them before its first put |
+| An erasure left the properties of a deleted table without parts | It woke shards and ended their views only for retained parts | `HasRetainedContent` |
+| `~deed-import` could be deleted; `CreateBucket` left a bucket deleted | Missing checks | Added |
+
+Rejected: a chain of earlier versions inside the properties. Each change would log the whole chain, and an erasure would have to rewrite it.
+The cost of S145 is that each opening and renewal of a view logs the properties.
+
+Open:
+
+- A restore, snapshot, backup or import assigns sequences in name order, so the commit order is lost. Keeping it needs a stored sequence that is separate from the version.
+- A listing of namespaces wakes each deleted one. The hint in `.deed-deleted` would have to be part of the deletion's transaction.
+- A snapshot of a deleted namespace commits as empty. `unwritten_sources` of the planner would have to include it.
+- `deed du` lists deleted names, and `HeadBucket` answers 200 for one.
