@@ -97,3 +97,16 @@ Real processes, one run each, with one-second rounds:
   bytes were 1.24 times the live bytes plus 10 s of deletions. Node memory was not flat: the largest node grew from 401 to
   583 MiB, and the smallest from 138 to 415 MiB. Only one node ran the collector, so the cause lies elsewhere. Receipts,
   which are kept for 15 minutes, are the likely one; that was not verified.
+
+## Replacing a failed actor
+
+With a fault every 11 s, few rounds ran. A standby actor read the claim about once a minute, and then had to see it unchanged for 67 s, which is longer than
+many nodes lived. The pool clock also lost the time until that first read. Now the claim lasts 11 s while rounds have work, and the standbys
+use the polls that their nodes make anyway. A ping of the actor was rejected, since both sides of a partition would keep taking the claim from each other.
+
+| `deed-load-sim reclaim_churn --nodes 6 --rate-per-node 0.5 --gc-interval 30 --gc-retention 480 --warmup 10 --duration 1500` | Rounds of 50 | Deleted objects | The collector's PUT/s |
+|---|---|---|---|
+| Before, seed 1 | 16 | 3,954 | 0.13 |
+| After, seeds 1 and 2 | 27 and 34 | About 8,100 and 8,200 | 0.40 and 0.45 |
+
+Half of these nodes are faulty at any time. The two builds also differ in other ways.

@@ -83,3 +83,15 @@ The repacker had an index of all parts by object, which needs memory for every m
 
 A scan is due when a tenth of the shard's bytes are untracked garbage, so its cost follows the bytes that it frees. A successor indexes the stored parts only if they fit.
 Otherwise its predecessor's sparse segments wait for the next scan, at most one erasure period.
+
+## Relocation rate
+
+Each record of 64 KiB waited for its proof, which limited parts of 200 files to 61 a second. Up to 32 records now overlap, 2 ms apart, while the link is spare,
+and a step reads 32 objects at once instead of 8. The two changes were measured only together. One node got 700 such parts a second, with an erasure period of 10 s.
+
+| Build | Relocated parts/s | Load average |
+|---|---|---|
+| Before flushing was on | 635 | 21 to 25 |
+| With flushing, and with compact file lists that are not merged | 224 | 31 to 41 |
+
+Each row is one run, and the cause of the second is not established. At that rate the index of 64 MiB holds about one period, so scans move many of the parts, and each period also rewrites all runs.

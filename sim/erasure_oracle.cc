@@ -21,6 +21,12 @@ void ErasureOracle::ObserveChange(const pb::Change& change, const pb::Slot& slot
           ObjectId::Decode(run.copies(0).object_id()).value().GetGeneration();
     }
   }
+  if (change.has_erasure() || change.is_release()) {
+    logs_[slot.log_id()].tail.emplace(
+        slot.sequence(),
+        std::pair(change.namespace_name(),
+                  change.is_release() ? UINT64_MAX : change.erasure().erased_epoch()));
+  }
   if (change.has_erasure()) {
     state.erased_epoch = change.erasure().erased_epoch();
     for (const pb::Part& part : std::views::values(shard.parts)) {
@@ -34,6 +40,19 @@ void ErasureOracle::ObserveChange(const pb::Change& change, const pb::Slot& slot
     reporter_.Check(generation >= state.erased_epoch,
                     "S123: {} has erased epoch {}, and a run of round {} with shadows",
                     QuoteText(change.namespace_name()), state.erased_epoch, generation);
+  }
+}
+
+void ErasureOracle::CheckReport(uint64_t log_id, const pb::Head& head) {
+  Log& log = logs_[log_id];
+  while (!log.tail.empty() && log.tail.begin()->first < head.floor()) {
+    const auto [name, epoch] = log.tail.extract(log.tail.begin()).mapped();
+    log.term_epochs[name] = epoch;
+  }
+  for (const auto& [name, epoch] : log.term_epochs) {
+    reporter_.Check(head.erasure().erased_epoch() <= epoch,
+                    "S35: a head states erased epoch {}, but its term of {} has {}",
+                    head.erasure().erased_epoch(), QuoteText(name), epoch);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <utility>
 
+#include "format/control.pb.h"
 #include "sim/namespace_model.h"
 #include "sim/reporter.h"
 
@@ -18,7 +19,16 @@ class ErasureOracle {
   void ObserveChange(const pb::Change& change, const pb::Slot& slot, const NamespaceModel& shard,
                      uint64_t announced_round);
 
+  // S35: the report of `head`, which has just joined a round, covers each term below its floor.
+  void CheckReport(uint64_t log_id, const pb::Head& head);
+
  private:
+  struct Log {
+    // The epochs that changes have stated, by slot. A release states UINT64_MAX.
+    std::multimap<uint64_t, std::pair<std::string, uint64_t>> tail;
+    std::map<std::string, uint64_t> term_epochs;  // Before `tail`, by shard name.
+  };
+
   struct Shard {
     uint64_t erased_epoch = 0;
     // Of the runs with shadows, by tier and first name.
@@ -29,6 +39,7 @@ class ErasureOracle {
 
   Reporter& reporter_;
   std::map<std::string, Shard> shards_;
+  std::map<uint64_t, Log> logs_;
   std::map<std::string, uint64_t> segment_rounds_;  // By encoded id.
 };
 

@@ -16,6 +16,9 @@ void MarkerOracle::ObserveReference(const ObjectId& object, const pb::Slot& slot
 void MarkerOracle::ObserveCommit(const pb::CollectorState& state) {
   const pb::IndexRoot root = DecodeRoot(state.index());
   const pb::IndexRoot parent = DecodeRoot(root.parent());
+  reporter_.Check(root.erasure().erased_epoch() <=
+                      std::max(parent.erasure().erased_epoch(), parent.erasure().reported_epoch()),
+                  "S35: only the cut of round {} has reported its erased epoch", root.round());
   for (const pb::LogCut& cut : parent.cut()) {
     if (cut.has_sealed()) {
       finally_folded_logs_.insert({cut.log_id()});

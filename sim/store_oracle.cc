@@ -214,6 +214,9 @@ void StoreOracle::ObserveHead(LogId log_id, const pb::Head& head) {
                   log.head.floor(), head.floor(), log.position);
   reporter_.Check(log.copied_slots.empty() || *log.copied_slots.begin() >= head.floor(),
                   "S29: the floor of log {} passed a segment that only its carriers hold", name);
+  if (head.min_epoch() == log.head.min_epoch() + 1) {
+    erasure_.CheckReport(log_id.value, head);
+  }
   log.head = head;
   if (head.state() == pb::Head::RETIRED) {
     reporter_.Check(log.is_sealed, "S8: log {} was retired without a seal", name);

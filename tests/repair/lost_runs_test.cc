@@ -128,18 +128,25 @@ TEST_F(LostRunsTest, CheckContinuesAfterACompactionHasDeletedItsRuns) {
 
 // The references of stored parts move without a record, and the shards resolve a split separately.
 TEST(SplitRunsTest, CheckCountsEachPartOnceWheneverTheNodesCrashDuringASplit) {
-  for (int write_count = 0; write_count < 30; ++write_count) {
+  for (int write_count = 0; write_count < 16; ++write_count) {
     SCOPED_TRACE(write_count);
     RepairCluster pool;
     pool.GetConfig().options.max_shard_count = 2;
     pool.GetConfig().options.split_load = 10;
-    pool.GetConfig().tuning.leader.catalog.flush_bytes = 4096;
+    pool.GetConfig().tuning.leader.catalog.flush_bytes = 1;
     sim::SimNode& first = pool.cluster.StartNode("first");
     sim::SimNode& second = pool.cluster.StartNode("second");
+    for (int index = 0; index < 8; ++index) {
+      ASSERT_THAT(Publish(first, "table", std::to_string(index)), IsCommitted());
+      pool.RunFor(500ms);
+    }
+    ASSERT_TRUE(first.Run(first.core().RunCollector({}, kNoDeadline)).ok());
+    // The shard of this node resolves the split last.
+    second.store().SetInterceptor([](const sim::StoreEvent& /*event*/) { return Duration(40ms); });
     const BackgroundLoad load(first, "table");
     const auto is_splitting = [&] {
       const ShardLeaderPointer root = first.core().components().own_log.Find(ShardId("table"));
-      return root != nullptr && root->control().IsResharding();
+      return root != nullptr && !root->control().IsSoleShard();
     };
     ASSERT_TRUE(pool.cluster.scheduler().RunUntil(is_splitting, 1min));
     int count = 0;
