@@ -71,8 +71,7 @@ Task<Result<pb::Reply>> PartLister::ReadAllShards(const std::string& namespace_n
                                                   pb::RevisionToken& revision, TimePoint deadline) {
   if (revision.shards().empty() && shards_.MayHaveOneShard(namespace_name)) {
     pb::Request::List root_list = list;
-    DEED_CO_ASSIGN_OR_RETURN(pb::Reply page,
-                             co_await ReadPage(namespace_name, root_list, revision, deadline));
+    Result<pb::Reply> page = co_await ReadPage(namespace_name, root_list, revision, deadline);
     if (root_list.has_position()) {
       *revision.add_shards()->mutable_position() = root_list.position();
       co_return page;
@@ -122,6 +121,7 @@ Task<Result<pb::Reply>> PartLister::ReadPage(const std::string& namespace_name,
       co_return reply;
     }
     const pb::Reply::Listing& listing = reply.listing();
+    *list.mutable_position() = listing.position();  // If it expires, a first page starts again.
     DEED_CO_RETURN_IF_ERROR(
         co_await AddRemovedParts(namespace_name, list, listing, removed, deadline));
     scan.set_limit(scan.limit() - reply.parts().size() - reply.common_prefixes().size());
@@ -132,7 +132,6 @@ Task<Result<pb::Reply>> PartLister::ReadPage(const std::string& namespace_name,
     }
     page.mutable_common_prefixes()->MergeFrom(reply.common_prefixes());
     if (!listing.has_scan_end() || removed.IsFullAt(listing.scan_end())) {
-      *list.mutable_position() = listing.position();
       page.set_is_truncated(reply.is_truncated());
       removed.MergeInto(page);
       co_return page;

@@ -138,9 +138,8 @@ Status PlanInheritedRuns(const pb::ShardMap& old_map, const pb::ShardMap& map, S
 
 }  // namespace
 
-Task<Status> RunReshardStep(const CommitTry::Dependencies& dependencies, SessionPointer session,
-                            ShardLeaderPointer home, const ShardPlan& plan,
-                            uint64_t /*max_step_bytes*/, TimePoint deadline) {
+Task<Status> RunReshard(const CommitTry::Dependencies& dependencies, SessionPointer session,
+                        ShardLeaderPointer home, const ShardPlan& plan, TimePoint deadline) {
   DEED_CHECK(plan.shard_count >= 1 && plan.shard_count <= kMaxShardCount);
   const pb::ShardMap old_map = home->control().map();
   pb::ShardMap map = old_map;

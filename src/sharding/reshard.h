@@ -8,8 +8,7 @@ namespace deed {
 // Divides the namespace of `home` as `plan` says, in one transaction that moves its parts and
 // replaces the maps (S44, S45). `home` is a shard of the current generation. If that generation is
 // mixed, `plan.shard_count` must be its count. After an error, the transaction may still commit.
-Task<Status> RunReshardStep(const CommitTry::Dependencies& dependencies, SessionPointer session,
-                            ShardLeaderPointer home, const ShardPlan& plan,
-                            uint64_t /*max_step_bytes*/, TimePoint deadline);
+Task<Status> RunReshard(const CommitTry::Dependencies& dependencies, SessionPointer session,
+                        ShardLeaderPointer home, const ShardPlan& plan, TimePoint deadline);
 
 }  // namespace deed

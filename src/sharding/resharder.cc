@@ -10,6 +10,7 @@
 #include "base/logging.h"
 #include "base/names.h"
 #include "format/shard_name.h"
+#include "leader/catalog_maintainer.h"
 #include "runtime/combinators.h"
 #include "sharding/reshard.h"
 #include "sharding/shard_placement.h"
@@ -24,8 +25,6 @@ constexpr Duration kStepTimeout = 10s;
 constexpr int kMaxDelayFactor = 16;
 // After more failures, the split is too unlikely to justify slowing the callers.
 constexpr int kMaxUrgentDelayFactor = 2;
-// Each step adds a generation to the map, and a table may become quiet every night.
-constexpr uint64_t kMaxJoinStepCount = 8;
 // What a call of its own clients costs a node's thread, in operations that it executes for others.
 constexpr double kSubmissionLoad = 5;
 // Stands for checkpoints, collector rounds and takeovers, which must not be attributed to a small
@@ -51,7 +50,7 @@ Task<> Resharder::Run() {
     std::vector<std::pair<ShardLeaderPointer, ShardLoad>> loads;
     double led_load = 0;
     if (session != nullptr) {
-      for (const auto& [id, shard] : session->shards()) {
+      for (const auto& [id, shard] : session->active_shards()) {
         const ShardLoad& load =
             loads.emplace_back(shard, shard->load().TakeSample(interval)).second;
         led_load += load.served + load.indivisible;
@@ -88,7 +87,7 @@ bool Resharder::IsSplitUrgent(ShardLeader& shard) const {
   const auto policy = policies_.find(shard.id());
   return policy != policies_.end() && policy->second.IsSplitUrgent(shard.load().recent()) &&
          shard.control().IsFirstShard() &&
-         GetShardNumbers(map, GetCurrentGeneration(map)).size() == 1 && !shard.is_partial() &&
+         GetShardNumbers(map, GetCurrentGeneration(map)).size() == 1 &&
          (delay == delay_factors_.end() || delay->second <= kMaxUrgentDelayFactor) &&
          GetMaxShardCount(shard) > 1;
 }
@@ -106,7 +105,7 @@ std::optional<ShardPlan> Resharder::ChoosePlan(ShardLeader& shard, ShardLoad loa
   }
   const pb::ShardMap& map = shard.control().map();
   const uint32_t count = GetShardCount(map, GetCurrentGeneration(map));
-  if (!shard.control().IsFirstShard() || shard.control().IsResharding() || shard.is_partial()) {
+  if (!shard.control().IsFirstShard() || shard.control().IsResharding()) {
     policies_.erase(shard.id());
     return std::nullopt;
   }
@@ -131,12 +130,9 @@ std::optional<ShardPlan> Resharder::ChoosePlan(ShardLeader& shard, ShardLoad loa
     policies_.erase(shard.id());
     return std::nullopt;
   }
-  const std::optional<ShardPlan> plan = policy.AddSample(
-      load, usage, shard.load().TakeRequestSamples(shard.control().shard_key_delimiter()),
-      GetMaxShardCount(shard), now);
-  const bool is_large = shard.state().part_table().serialized_bytes() * count >
-                        kMaxJoinStepCount * tuning_.max_step_bytes;
-  return plan && plan->shard_count < count && is_large ? std::nullopt : plan;
+  return policy.AddSample(load, usage,
+                          shard.load().TakeRequestSamples(shard.control().shard_key_delimiter()),
+                          GetMaxShardCount(shard), now);
 }
 
 // The writes go on meanwhile.
@@ -169,18 +165,24 @@ Task<> Resharder::ChangeShardCount(SessionPointer session, ShardLeaderPointer sh
   const std::string name = QuoteText(GetNamespaceOfShard(shard->namespace_name()));
   const pb::ShardMap old_map = shard->control().map();
   const uint32_t old_count = GetShardCount(old_map, GetCurrentGeneration(old_map));
+  // The writes wait while the resident parts move, but not for a flush.
+  TaskScope scope(runtime_);
+  if (shard->state().part_table().flushable_bytes() > session->tuning().catalog.flush_bytes / 4) {
+    SpawnFuture(scope, own_log_.catalog_maintainer().FlushShard(session, shard));
+  }
+  const TimePoint flush_deadline = runtime_.GetTime() + kPlacementTimeout;
   co_await PlaceNewShards(*shard, plan);
+  co_await scope.Join(0, flush_deadline);
   if (GetCurrentGeneration(shard->control().map()) != GetCurrentGeneration(old_map)) {
     co_return;  // The step of an earlier leader has been resolved.
   }
   const TimePoint start_time = runtime_.GetTime();
-  const Status status = co_await RunReshardStep(dependencies_, session, shard, plan,
-                                                tuning_.max_step_bytes, start_time + kStepTimeout);
+  const Status status =
+      co_await RunReshard(dependencies_, session, shard, plan, start_time + kStepTimeout);
   const Duration duration = runtime_.GetTime() - start_time;
   if (status.ok()) {
     runtime_.Count<"shard.splits">(new_count > old_count ? 1 : 0);
     runtime_.Count<"shard.joins">(new_count < old_count ? 1 : 0);
-    runtime_.Count<"shard.further_steps">(new_count == old_count ? 1 : 0);
     GetLogger().info("moved parts of namespace {} into {} shards in {} ms", name, new_count,
                      duration / 1ms);
     if (new_count != old_count) {

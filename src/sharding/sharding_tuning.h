@@ -26,7 +26,6 @@ struct ShardingTuning {
   // After a change, the backlog of its callers looks like further load for about this long.
   Duration min_split_interval = 5s;
   uint32_t max_shards_per_server = 1;
-  uint64_t max_step_bytes = UINT64_MAX / 8;  // No join has a size limit.
 };
 
 }  // namespace deed
