@@ -32,6 +32,14 @@ class StagedUpload {
   // Waits until WaitForContent has its result. Returns false once the transfers have made no
   // progress for `timeout`.
   virtual Task<bool> WaitWhileProgressing(Duration /*timeout*/) { co_return true; }
+
+  // Returns true once the node has had to send an operation without the content of this upload. A
+  // refusal with kUploadLost does not show that, because it may be the receipt of an earlier try.
+  bool is_lost() const { return is_lost_; }
+  void MarkLost() { is_lost_ = true; }
+
+ private:
+  bool is_lost_ = false;
 };
 
 }  // namespace deed

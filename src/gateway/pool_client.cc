@@ -26,6 +26,11 @@ std::optional<BoundName> FindTarget(const Mutation& mutation) {
   return std::nullopt;
 }
 
+bool HasLostUpload(const Mutation& mutation) {
+  const auto* put = std::get_if<Put>(&mutation);
+  return put != nullptr && put->upload != nullptr && put->upload->is_lost();
+}
+
 // Try number n uses at most the first n generations.
 uint32_t GetGenerationCount(const Invocation& invocation) {
   return std::min(invocation.try_number.value_or(kMaxGenerationCount), kMaxGenerationCount);
@@ -199,6 +204,9 @@ Task<Result<Outcome>> PoolClient::CommitOnce(const Invocation& invocation,
             {.mutations = mutations, .operation_id = invocation.DeriveOperationId(generation)}));
     if (!IsRetryableRefusal(outcome)) {
       co_return outcome;
+    }
+    if (std::ranges::any_of(mutations, HasLostUpload)) {
+      break;  // Every further generation would be refused too, and none would remain for a retry.
     }
   }
   co_return MakeRetryError();

@@ -31,6 +31,14 @@ bool MatchesOperation(const pb::Receipt& receipt, const pb::Operation& operation
   return MatchesDigests(receipt, operation.mutation_digest(), operation.content_digest());
 }
 
+void MarkDiscardedUploads(const std::vector<Upload>& uploads, const pb::Operation& operation) {
+  for (int index = 0; index < operation.mutations_size(); ++index) {
+    if (uploads[index] != nullptr && !operation.mutations(index).has_content()) {
+      uploads[index]->MarkLost();
+    }
+  }
+}
+
 }  // namespace
 
 Submitter::Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
@@ -215,6 +223,9 @@ Result<Outcome> Submitter::ConvertReply(const Call& call, const pb::Reply& reply
     submitted_uploads_.RecordFinalOutcome(call.uploads,
                                           CreateOperationKey(call.home, call.operation()),
                                           outcome.kind == OutcomeKind::kCommitted);
+  }
+  if (outcome.reason == Reason::kUploadLost) {
+    MarkDiscardedUploads(call.uploads, call.operation());
   }
   if (outcome.reason == Reason::kUploadLost && !call.submission.content_error.ok()) {
     outcome.message = call.submission.content_error.message();
