@@ -208,6 +208,10 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   co_return reply;
 }
 
+bool PeerClient::HasReplyFromWriter(LogId log) const {
+  return std::ranges::any_of(peers_, [log](const auto& entry) { return entry.second->log == log; });
+}
+
 // A copy of the pool has the same log with fewer segments, and any process answers a ping. So a
 // position counts only if its sender has found this process in its own pool (S25).
 void PeerClient::RecordPosition(Peer& peer, const pb::Request& request, const pb::Reply& reply) {

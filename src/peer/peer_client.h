@@ -79,6 +79,9 @@ class PeerClient {
 
   const PeerTuning& tuning() const { return tuning_; }
 
+  // Returns true if a reply of the writer of `log` has stated its position.
+  bool HasReplyFromWriter(LogId log) const;
+
  private:
   struct Peer {
     std::string address;

@@ -19,7 +19,8 @@ constexpr size_t kMaxWitnessSampleSize = 16;
 }  // namespace
 
 bool WitnessQuery::IsWitness(LogId log) const {
-  return identity_.mode == NodeMode::kServer && pool_.guard->GetAcknowledgedPosition(log) > 0;
+  return identity_.mode == NodeMode::kServer && pool_.guard->GetAcknowledgedPosition(log) > 0 &&
+         peers_.HasReplyFromWriter(log);
 }
 
 Task<Status> WitnessQuery::CollectPositions(LogId log, TimePoint deadline) {

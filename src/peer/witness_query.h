@@ -17,7 +17,8 @@ class WitnessQuery {
                PeerClient& peers)
       : pool_(pool), identity_(identity), member_shard_count_(member_shard_count), peers_(peers) {}
 
-  // Returns true for a server that has heard of `log`. Gossip then keeps its position current.
+  // Returns true for a server that has heard from the writer of `log`. Gossip has then kept its
+  // position current. One that has started later may have only the old position of its first peer.
   bool IsWitness(LogId log) const;
 
   // Unless IsWitness, waits until the PoolGuard has the positions of the servers that answer.
