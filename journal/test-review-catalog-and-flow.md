@@ -34,7 +34,7 @@ No existing fault run and no existing load scenario has another limit, timing, w
 | `reshard_steps` omits `shard.further_steps` | As strict | That counter is gone. |
 | `test_packages.py` accepts exports with `deed_`, and expects three packages | As strict | The exports must still equal the declarations. |
 | `LoopbackDestinationSelectsLoopback`, `ConcurrentPayloadsShareAPack`, and the tests of lineage and planner work | As strict | They follow new signatures. |
-| The patterns of ten further mutants | As strict | They follow moved code, and break the same rules. |
+| The patterns of eleven further mutants | As strict | They follow moved code, and break the same rules. |
 | `copy_sources.pml`, `lost_end.pml`, `unsafe_store.pml`, and the other oracles and scenarios of the simulator | As strict or stricter | They gain assertions and cases. The new cases take a share of the same seeds. |
 | Four load limits become `met`, and nine scripts are no longer expected to fail | Stricter | Three of these limits rest on a simulated measurement of the CPU's speed that has no noise. |
 | Three new scripts are expected to fail | No check is lost | They show bugs of deleted and renamed tables, which are new. |
