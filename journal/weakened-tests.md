@@ -187,3 +187,5 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | The two other tests of splits in steps use runs, and the large table must be joined again | Equal | They keep their limit on the latency. Joins have no size limit now. |
 | The view oracle accepts a reference in another shard, for a part that has left in a run | Equal | That shard retains it (S117). Two mutants check this. |
 | `property_test` draws the mutation types below `CONDITIONAL_DROP` | Equal | These are the same types as before the new ones were added. |
+| `StandingTransitDelayHalvesTheCredits` and `NetworkDelayTest.RisesOnlyWithSeveralSlowPeersAndFades` are deleted | Their mechanisms are deleted | See [flow-control.md](flow-control.md). |
+| `RepeatBudgetTest` and `RetryBudgetTest` are now `LinkMonitorTest` and `RedundancyBudgetTest` | Equal | They apply the same limits to the classes that replace those budgets. |
