@@ -177,6 +177,7 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | The row workload reports an `expired` within the retention period or the lease | Stricter | It accepted each one. |
 | Outcomes of operations that began beside an older node are compared without `sequence` | Equal | 0.4.0 does not return that field. |
 | No restore with `allow_empty` is sent while an older node runs | Equal | 0.4.0 rejects that field, which failed the upgrade mode. |
+| Without evidence, a wait or an abort of an aligned id outside its home must return an empty `namespace` | Replaced | It had to return the home, which that namespace cannot know. The manual now says so. |
 
 ## Catalog runs
 

@@ -129,6 +129,7 @@ class Operation(Transaction):
         )
         self.abort_count += kind == "abort"
         reply = await self.client.send_request(node, method, path, timeout_s=timeout_s)
+        reply.is_from_aligned_home = self.is_aligned and namespace == self.record["home"]
         has_reached_all = outcome and outcome["outcome"] == "committed"
         if (
             reply.status == 400
@@ -159,8 +160,8 @@ class Operation(Transaction):
             record["revision"] = reply.json.get("revision")
         elif outcome != record["outcome"] and evidence and record["evidence"]:
             self.report_violation("OUT2", f"{kind} returned another outcome", reply)
-        has_no_home = not self.is_aligned and (
-            outcome["reason"] == "aborted" or (kind != "send" and not evidence)
+        has_no_home = (outcome["reason"] == "aborted" and not self.is_aligned) or (
+            kind != "send" and not evidence and not reply.is_from_aligned_home
         )
         if outcome["namespace"] != ("" if has_no_home else record["home"]):
             self.report_violation("OUT2", f"{kind} returned a wrong home", reply)
