@@ -37,6 +37,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "follower.pml": [[]],
     "min_revision.pml": [[]],
     "shard_map.pml": [[]],
+    "tables.pml": [[f"SCENARIO_{name}"] for name in ("PROPERTIES", "SEQUENCE", "EXPIRY", "VIEW")],
     "id_claims.pml": [["SCENARIO_RETRY"], ["SCENARIO_ABORT"]],
     "claim_witness.pml": [[]],
     "published_cut.pml": [[]],
