@@ -9,6 +9,9 @@ Found by an independent tester. Tests: `tests/python_client/test_engine_calls.py
 | A failed import set properties, and created a deleted table again | It set them before it checked any part | It sets them before its first put |
 | An erasure left the properties of a deleted table without parts | It woke shards and ended their views only for retained parts | `HasRetainedContent` |
 | `~deed-import` could be deleted; `CreateBucket` left a bucket deleted | Missing checks | Added |
+| A drop of `.deed-deleted` made listings show the deleted names | Only its deletion was rejected | `CheckKeepsDeletionMarkers` |
+| `HeadBucket` answered 200 for a deleted namespace | It read nothing | It reads the properties (`tests/e2e/test_gateway.py`) |
+| `deed du` listed deleted names and `.deed-deleted` | It included them for their retained bytes, which it gets from the collector | It uses the default listing |
 
 Rejected: a chain of earlier versions inside the properties. Each change would log the whole chain, and an erasure would have to rewrite it.
 The cost of S145 is that each opening and renewal of a view logs the properties.
@@ -18,4 +21,6 @@ Open:
 - A restore, snapshot, backup or import assigns sequences in name order, so the commit order is lost. Keeping it needs a stored sequence that is separate from the version.
 - A listing of namespaces wakes each deleted one. The hint in `.deed-deleted` would have to be part of the deletion's transaction.
 - A snapshot of a deleted namespace commits as empty. `unwritten_sources` of the planner would have to include it.
-- `deed du` lists deleted names, and `HeadBucket` answers 200 for one.
+- HTTP and Python reject properties with more than 64 attributes, which the command accepts.
+- A deleted split table cannot be created with another delimiter until its shards are joined.
+- The rename of a table with 300,000 parts was unresolved after 30 s at a load average of 44, and blocked the table's writes. With 100,000 parts it took 3 s.

@@ -10,7 +10,7 @@
 #include "base/names.h"
 #include "copy/part_uploader.h"
 #include "migration/import_record.h"
-#include "node/deleted_namespaces.h"
+#include "routing/operation_validation.h"
 #include "runtime/hash.h"
 #include "service/restore_record.h"
 

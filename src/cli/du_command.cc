@@ -35,7 +35,6 @@ Result<std::vector<std::string>> ListNamespaceNames(Client& client, const std::s
   std::vector<std::string> names;
   ListOptions options{.prefix = prefix, .limit = kMaxListLimit};
   for (bool is_truncated = true; is_truncated;) {
-    options.include_deleted = true;  // Their parts stay stored for the undo period.
     DEED_ASSIGN_OR_RETURN(Json page, client.ListNamespaces(options));
     for (const Json& name : page["namespaces"]) {
       options.start_after = names.emplace_back(name.get<std::string>());

@@ -93,6 +93,12 @@ Task<Result<std::vector<S3BucketInfo>>> PoolBackend::ListBuckets(const S3Request
 
 // Like a namespace, a bucket needs no creation.
 Task<Result<S3BucketInfo>> PoolBackend::GetBucket(const S3Request& request) {
+  const PoolClient client = GetClient(request);
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_deleted, co_await client.IsDeleted(request.bucket));
+  if (is_deleted) {
+    co_return MakeS3Error(S3ErrorCode::kNoSuchBucket,
+                          "the bucket's namespace is deleted; CreateBucket creates it again");
+  }
   co_return S3BucketInfo{request.bucket};
 }
 

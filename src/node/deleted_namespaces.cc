@@ -8,6 +8,7 @@
 #include "node/node_components.h"
 #include "node/node_core.h"
 #include "pool/namespace_listing.h"
+#include "routing/operation_validation.h"
 #include "runtime/combinators.h"
 
 namespace deed {

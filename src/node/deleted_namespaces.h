@@ -17,10 +17,6 @@ namespace pb {
 class Operation;
 }
 
-// Has an empty part for each namespace that may be deleted, so a listing reads only their
-// properties.
-inline constexpr const char* kDeletionNamespace = ".deed-deleted";
-
 bool HasDeletion(const pb::Operation& operation);
 
 // Binds those parts for the deletions of `operation`, which must not be sent before this succeeds.

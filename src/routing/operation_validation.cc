@@ -67,6 +67,21 @@ Status ValidateProperties(const pb::Mutation& mutation) {
   return ValidateAttributes(properties, kMaxPropertyBytes);
 }
 
+// S144: a listing hides a deleted namespace only while its part in kDeletionNamespace exists.
+Status CheckKeepsDeletionMarkers(const pb::Mutation& mutation) {
+  const pb::Mutation::Type type = mutation.type();
+  const bool only_reads_source = type == pb::Mutation::REQUIRE || type == pb::Mutation::CLONE ||
+                                 type == pb::Mutation::SNAPSHOT;
+  const bool only_adds_marker = type == pb::Mutation::PUT && mutation.ignore_existing();
+  if ((mutation.source_namespace() == kDeletionNamespace && !only_reads_source) ||
+      (mutation.target_namespace() == kDeletionNamespace && !only_adds_marker)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "namespace {} is internal; listings need its parts to omit deleted namespaces",
+                     QuoteText(kDeletionNamespace));
+  }
+  return {};
+}
+
 Status ValidateSpan(const pb::Span& span, size_t payload_size) {
   const bool is_valid =
       span.object_id().empty()
@@ -81,6 +96,7 @@ Status ValidateSpan(const pb::Span& span, size_t payload_size) {
 }  // namespace
 
 Status ValidateMutation(const pb::Mutation& mutation) {
+  DEED_RETURN_IF_ERROR(CheckKeepsDeletionMarkers(mutation));
   const pb::Mutation::Type type = mutation.type();
   const bool has_names =
       !IsDrop(mutation) && !UsesProperties(mutation) && type != pb::Mutation::SNAPSHOT;

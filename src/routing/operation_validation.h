@@ -8,6 +8,10 @@
 
 namespace deed {
 
+// Has an empty part for each namespace that may be deleted, so a listing reads only their
+// properties.
+inline constexpr const char* kDeletionNamespace = ".deed-deleted";
+
 // Fails if a field is malformed or exceeds its limit.
 Status ValidateMutation(const pb::Mutation& mutation);
 

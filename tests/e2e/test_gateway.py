@@ -138,6 +138,18 @@ def test_buckets(cluster):
     assert get_error(too_long.request("PUT", "key")) == "400 InvalidBucketName"
 
 
+def test_a_deleted_namespace_is_no_bucket_until_create_bucket(cluster):
+    client = BucketClient(cluster, cluster.nodes[0], f"bucket-{uuid.uuid4().hex}")
+    client.request("HEAD").expect(200)
+    client.put("key")
+    cluster.run_deed("delete-namespace", client.bucket)
+    client.request("HEAD").expect(404)
+    assert get_error(client.request("GET", location="")) == "404 NoSuchBucket"
+    client.request("PUT").expect(200)
+    client.request("HEAD").expect(200)
+    client.put("key")
+
+
 def test_native_parts(cluster, namespace, clients):
     node = cluster.nodes[0]
     attributes = {"content-type": "a/b", "etag": "x", "x-amz-meta-a": "line\nbreak"}

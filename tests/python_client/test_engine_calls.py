@@ -88,6 +88,8 @@ def test_a_deleted_namespace_refuses_parts_until_its_restore(client, namespace):
         (deed.SetProperties("t", {"schema": "x" * (256 << 10)}), "limit"),
         (deed.SetProperties("t", if_version="1", overwrite=True), "overwrite"),
         (deed.DeleteNamespace(".deed-restore"), "internal"),
+        (deed.Remove(".deed-deleted", "t"), "internal"),
+        (deed.Put(".deed-deleted", "t", None, overwrite=True), "internal"),
         (deed.Put("t", "p", None, ttl_ms=1 << 62), "ttl_ms"),
         (deed.Put("t", "p", None, ttl_ms=-1), "ttl_ms"),
     ],
@@ -110,6 +112,23 @@ def test_the_commands_set_show_and_delete(cluster, client, namespace):
     assert (shown["attributes"], shown["max_shards"]) == ({"a": "b=c"}, 2)
     cluster.run_deed("delete-namespace", namespace, "--if-version", shown["version"])
     assert list(client.list_namespaces(prefix=namespace)) == []
+
+
+def test_a_drop_of_the_deletion_markers_is_rejected(client, namespace):
+    create_table(client, namespace)
+    expect_committed(client.commit([deed.DeleteNamespace(namespace)]))
+    with pytest.raises(deed.InvalidRequestError, match="internal"):
+        client.commit([deed.Drop(".deed-deleted")])
+    assert list(client.list_namespaces(prefix=namespace)) == []
+
+
+def test_du_omits_deleted_namespaces(cluster, client, namespace):
+    for name in (namespace, f"{namespace}.deleted"):
+        create_table(client, name)
+    expect_committed(client.commit([deed.DeleteNamespace(f"{namespace}.deleted")]))
+    usage = json.loads(cluster.run_deed("du", "--json").stdout)
+    names = {entry["namespace"] for entry in usage["namespaces"]}
+    assert names & {namespace, f"{namespace}.deleted", ".deed-deleted"} == {namespace}
 
 
 def test_properties_and_ttls_survive_an_export(cluster, client, namespace, tmp_path):
