@@ -65,12 +65,14 @@ Each is one run of real processes against the emulator, on a machine of 32 cores
 | The kill of its leader, without a split; 30 s after one | A p99 of 1.4 s; 1.0 s | Met |
 | A publish among 2,000 tables of 200 parts | 1.9 KB of checkpoints, without the runs | Met |
 | A takeover of 40,000 tables, at 700 publishes/s | The slowest publish takes 2.1 s. A quarter of the tables have no leader after 80 s. | Met for the active tables; 100,000 were not run |
+| A publish to a rarely written table, of which 44% are the first after its unloading | 4.1 PUTs and a median of 124 ms. No table is unloaded a second time. | Missed |
 | Uploads for a part of 200 files, without compact file lists | 64 KB | Missed, and worse than 0.4.0: each run is stored twice. |
 
 ## Wrong guesses
 
 - **A first page never skips.** It did not while all names were bound, so its continued scans stated no position. Removed stored names count as skipped, and the simulator found a page that mixed two instants.
 - **A flush may start at once.** On a link of 200 KB/s, its two copies delayed the segment with the same parts until their transaction timed out. It now waits until the captured records are in effect.
+- **A growing read-ahead suffices for a snapshot.** The rename of 300,000 stored parts was planned 23 times, and took 17.7 s. A snapshot now requests all blocks of its source first, which makes that 2 times and 4.0 s.
 - **Pruning bindings is brief.** After a takeover of 40,000 tables it delayed the next checkpoint by over 30 s. It now yields to a due checkpoint.
 
 ## What this removed

@@ -416,9 +416,28 @@ class Planner {
   bool has_snapshot_ = false;
 };
 
+void RequestVisibleBlocks(const PartTable& table, BlockSet& blocks) {
+  for (const CatalogRunPointer& run : table.runs().GetRuns()) {
+    if (HasRetainedNames(*run) || table.IsRunDropped(*run, "")) {
+      continue;
+    }
+    if (const SortedRunIndexPointer index = blocks.PrefetchBlock(run, GetIndexRange(*run)).index) {
+      for (const BlockDescriptor& block : index->GetBlocks(kContentSection)) {
+        blocks.PrefetchBlock(run, block.range);
+      }
+    }
+  }
+}
+
 // Planning stops at the first refusal, which a missing block can cause. This requests the blocks of
 // all names, so that one round of reads has them.
 void RequestUsedBlocks(const pb::Operation& operation, const PlannerInput& input) {
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    if (mutation.type() == pb::Mutation::SNAPSHOT &&
+        input.namespaces.contains(mutation.source_namespace())) {
+      RequestVisibleBlocks(input.namespaces.at(mutation.source_namespace()).parts, *input.blocks);
+    }
+  }
   for (const auto& [namespace_name, view] : input.namespaces) {
     if (view.parts.runs().empty()) {
       continue;
