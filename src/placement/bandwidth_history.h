@@ -29,7 +29,10 @@ class BandwidthHistory {
         std::lerp(congested_fraction_, link == LinkState::kCongested ? 1.0 : 0.0, weight);
     load_ = std::lerp(load_, static_cast<double>(operation_count) * (1.0s / elapsed),
                       std::min(1.0, 1.0 * elapsed / std::min(age_, kLoadPeriod)));
-    const bool has_load_grown = load_ >= kMaxLoadGrowthFactor * tested_load_;
+    // The moves of a merge cause a short queue, which counts as scarcity once the load has grown.
+    // So the sampling noise of the two loads must not count as growth during a merge.
+    const double noise = has_been_spare_ ? kLoadDeviationCount * std::sqrt(load_) : 0;
+    const bool has_load_grown = load_ - noise >= kMaxLoadGrowthFactor * tested_load_;
     // A short queue is the price of a merged log, so only a standing one undoes the merge.
     const bool is_scarce = (has_been_spare_ ? congested_fraction_ : busy_fraction_) > 0.5;
     if (is_scarce) {
@@ -63,6 +66,7 @@ class BandwidthHistory {
   static constexpr Duration kLoadPeriod = 1s;
   // A link without a queue says nothing about a load that is greater by this factor.
   static constexpr double kMaxLoadGrowthFactor = 1.3;
+  static constexpr double kLoadDeviationCount = 2.5;
 
   const PlacementTuning& tuning_;
   Duration age_{};
