@@ -71,3 +71,15 @@ A bare PUT has a p99 of 200 ms, and repeats that would hide it queue on the link
 
 Every GET and PUT of the reader and the resolver has one inactivity timeout of 10 s, instead of a deadline by its size. Removing the stall timeout of loads failed: a load that all callers had left never ended,
 as `SlowLinkTest.LoadEndsWhileTheStoreFails` showed. It first needs cancellation in `Coalescer`.
+
+## Three failures after the merge
+
+Traces of the requests showed the causes. None of the faulty code was part of the merge.
+
+| Test | Cause | Fix | After it |
+|---|---|---|---|
+| `ThrottledLogSendsLargerBatchesAndReportsItsLimit` | Under a limit of the bucket, the check of S99 retried its 32 further keys 278 times. Writes of registers start no limiter. | Each key gets one write, and 28 are omitted if the store throttles one of the first four. | 30 of 30 seeds pass |
+| `NodeWithASlowStorePathIsDegradedUntilThePathRecovers` | A slow witness raised the required log delay above that of a log that had not advanced at all, so a second check was needed. | The check waits for the difference if the log has not advanced. | The table moves in time with 30 of 30 seeds. Two of them still exceed the latency limit of 3 s, with 4.3 and 5.0 s; the cause is unknown. |
+| `throttled_bucket_settled` | A leader's reads cost 1/8, but each counted fully for the accepted run. After 2 s without throttling its limit rose from 9 to 49, and took 30 s to fall. | The read limiter weights that run by the cost. So a leader also probes later after the throttling has ended, which was not measured. | Seeds 1 to 4 send 1.06 to 1.08 times the read limit, instead of 1.13 to 1.16 |
+
+For the last one, the square root of the cost gave 1.07 to 1.09, a floor of three reads 1.12 to 1.16, and proofs with one round 1.08 with seed 1. A lower floor for key ranges changed nothing.

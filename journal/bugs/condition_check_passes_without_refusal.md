@@ -8,7 +8,7 @@
 
 | Store | Remedy |
 |---|---|
-| One write a second per key | A throttled check adds 32 keys, and later checks run one at a time and use them in rotation. With up to eight keys and overlapping checks, `key_write_limit` took 6.4 s. |
+| One write a second per key | A throttled check adds up to 32 keys, and later checks run one at a time and use them in rotation. With up to eight keys and overlapping checks, `key_write_limit` took 6.4 s. |
 | All replies to writes are lost | No proof exists, since a refusal leaves no trace. A batch interleaves eight false writes of each kind with eight valid ones, and passes only if no reply is usable, all valid writes are applied and no false one is. If requests are dropped independently with probability p, an unsafe store passes with (p (1 - p))^8, at most 1 in 65,536. |
 
 The same change lets the periodic check cover the zonal buckets, and adds S131.

@@ -27,7 +27,7 @@ class RequestLimiter {
       : runtime_(runtime),
         kind_(kind),
         log_cost_factor_(log_cost_factor),
-        controller_(idle_timeout, floor) {}
+        controller_(idle_timeout, floor, /*weights_runs_by_cost=*/log_cost_factor < 1) {}
 
   // Does not suspend while the rate is unlimited. Fails with kOverloaded at `deadline`. A kData
   // request waits for only half of its time, and fails at once if the queue is longer than that.

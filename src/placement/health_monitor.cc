@@ -222,8 +222,12 @@ Task<bool> HealthMonitor::IsStorePathAnOutlier() {
   const bool is_timely = co_await own_write.Wait(start_time + timeout) && own_write.Get().ok();
   // In a brownout, a witness may be five times as fast by chance. The log then has advanced.
   const Duration min_log_delay = std::max(tuning_.slow_store_delay, timeout * 3 / 2);
+  // After a slow witness, even a log that has not advanced is still below `min_log_delay`.
+  if (!is_timely && !is_store_path_slow_ && GetStoreDelay() > tuning_.slow_store_delay + timeout) {
+    co_await Sleep(runtime_, std::max(min_log_delay - GetStoreDelay(), Duration::zero()));
+  }
   co_return !is_timely && AreMostPeersHealthy() && !IsLimited(dependencies_.pool) &&
-      (is_store_path_slow_ || GetStoreDelay() > min_log_delay);
+      (is_store_path_slow_ || GetStoreDelay() >= min_log_delay);
 }
 
 // Prefers other zones, since a fault may affect several neighbors.

@@ -22,6 +22,8 @@ constexpr int kMinReplyLatencyFactor = 8;
 constexpr size_t kBatchWritesPerKind = 8;
 // A store may admit one write a second per key, and consecutive checks send this many a second.
 constexpr size_t kThrottledRegisterCount = 32;
+// These are created first. If the store throttles one, further keys would only add to its load.
+constexpr size_t kTrialRegisterCount = 4;
 // Fewer throttled replies may be random.
 constexpr int kMinKeyLimitReplyCount = 4;
 
@@ -52,9 +54,9 @@ class FalseWriteCheck {
       }
       if (throttled_count_ >= kMinKeyLimitReplyCount && !pool_.controller->writes().IsLimited() &&
           !std::exchange(registers_.was_throttled, true)) {
-        DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
-            pool_.runtime, kThrottledRegisterCount, kThrottledRegisterCount,
-            [this](size_t) { return registers_.AddRegister(pool_, deadline_); }));
+        if (co_await TryAddRegisters(kTrialRegisterCount)) {
+          co_await TryAddRegisters(kThrottledRegisterCount - kTrialRegisterCount);
+        }
       }
     } while (co_await backoff.Wait(deadline_));
     co_return MakeError(StatusCode::kUnavailable, "no write with a false condition was refused");
@@ -62,6 +64,24 @@ class FalseWriteCheck {
 
  private:
   enum class Kind { kCreate, kOverwrite };
+
+  // Sends one write to each of `count` new keys, and adds those that the store acknowledges.
+  // Returns false if it throttles one: that limit is the bucket's, since the key had no write.
+  Task<bool> TryAddRegisters(size_t count) {
+    bool is_throttled = false;
+    const TimePoint deadline = std::min(deadline_, pool_.runtime.GetTime() + timeout_);
+    const auto create = [&](size_t) -> Task<Status> {
+      auto [revision, write] = PrepareOverwrite(pool_, registers_.objects.CreateKey(), {}, "");
+      const Result<VersionToken> reply = co_await TransmitAttempt(pool_, write, deadline);
+      if (reply.ok()) {
+        revision.token = *reply;
+        registers_.entries.push_back({write.request.key, std::move(revision)});
+      }
+      is_throttled = is_throttled || reply.code() == StatusCode::kOverloaded;
+      co_return Status();
+    };
+    co_return (co_await RunInParallel(pool_.runtime, count, count, create)).ok() && !is_throttled;
+  }
 
   std::vector<Attempt> PrepareFalseWrites() {
     std::vector<Attempt> writes;
