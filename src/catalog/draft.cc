@@ -147,8 +147,7 @@ void Draft::AppendPurges(std::vector<Change>& changes, uint64_t time_ms, int max
     if (position != previous_position || std::ssize(changes.back().removed) >= max_part_count ||
         part_bytes >= kMaxPartBytesPerChange) {
       pb::Change& header = changes.emplace_back(CreateChange(time_ms)).header;
-      header.set_is_purge(true);
-      header.set_last_index(position);
+      MarkAsPurge(*view_.parts.FindDrop(*part), header);
       part_bytes = 0;
     }
     part_bytes += part->bytes().size();

@@ -39,6 +39,12 @@ void AddDeferredDrop(const PartTable& table, const std::string& prefix, pb::Chan
   drop.set_time_ms(header.transaction_time_ms());
 }
 
+void MarkAsPurge(const pb::DropList::Drop& drop, pb::Change& header) {
+  header.set_is_purge(true);
+  header.set_last_index(drop.position());
+  header.set_transaction_time_ms(drop.time_ms());
+}
+
 PurgeProgress PlanPurge(const PartTable& table, PurgeProgress progress, int max_part_count,
                         size_t max_bytes, BlockSet& blocks, Change& change) {
   DEED_CHECK(table.has_drops());
@@ -60,9 +66,7 @@ PurgeProgress PlanPurge(const PartTable& table, PurgeProgress progress, int max_
       return progress;
     }
     if (drop != nullptr) {
-      change.header.set_is_purge(true);
-      change.header.set_last_index(drop->position());
-      change.header.set_transaction_time_ms(drop->time_ms());
+      MarkAsPurge(*drop, change.header);
       change.removed.push_back(part);
       part_bytes += part->bytes().size();
     }

@@ -14,6 +14,10 @@ bool ShouldDeferDrop(const PartTable& table, const std::string& prefix, size_t m
 // Lets the change with `header`, which has its `last_index` and its times, drop `prefix`.
 void AddDeferredDrop(const PartTable& table, const std::string& prefix, pb::Change& header);
 
+// Marks the change with `header` as the purge of parts of `drop`. It removes them at the position
+// and the time of that drop (S69).
+void MarkAsPurge(const pb::DropList::Drop& drop, pb::Change& header);
+
 // The oldest drop of a table, at `drop_position`, has no parts below `next_name`.
 struct PurgeProgress {
   uint64_t drop_position = 0;

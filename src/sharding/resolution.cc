@@ -101,8 +101,7 @@ void PlanPurges(const ResolutionInput& input, const std::vector<PartPointer>& st
   }
   for (auto& [position, parts] : dropped_parts) {
     pb::Change header = input.header;
-    header.set_is_purge(true);
-    header.set_last_index(position);
+    MarkAsPurge(*input.parts.FindDrop(*parts.front()), header);
     ChangeSequence sequence(changes, header, input.max_parts_per_change);
     for (PartPointer& part : parts) {
       sequence.Remove(std::move(part));
