@@ -23,7 +23,7 @@ std::vector<PartPointer> Draft::GetParts(std::string_view prefix, size_t max_cou
   for (PartPointer part; parts.size() <= max_count && (part = cursor.Next()) != nullptr;) {
     if (const auto entry = entries_.find(part->name());
         entry == entries_.end() || !entry->second.is_edited) {
-      parts.push_back(std::move(part));
+      parts.push_back(part);
     }
   }
   for (auto entry = entries_.lower_bound(prefix);

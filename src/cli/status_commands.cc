@@ -72,8 +72,7 @@ std::string FormatBottlenecks(const Json& members) {
   for (const Json& member : members) {
     const std::string server_id = FormatValue(GetString(member, "server_id"));
     for (const std::string state : {"unreachable", "degraded"}) {
-      if (const std::string reason = GetString(member, (state + "_reason").c_str());
-          !reason.empty()) {
+      if (const std::string reason = GetString(member, state + "_reason"); !reason.empty()) {
         text += fmt::format("{}: {}: {}\n", state, server_id, FormatValue(reason));
       }
     }

@@ -168,7 +168,9 @@ def test_segment_before_a_seal_is_discarded_only_on_request(cluster):
     parts = publish_parts(node)
     node.publish("table", "lost", create_files()).expect(200)
     segment_key, _ = crash_and_seal(cluster)
+    node.kill()  # It has the records in memory, because it has read them for the seal.
     pool.delete(segment_key)
+    cluster.restart_node(node)
 
     assert_corrupt(node.resolve("table", "lost"))
     assert_fsck_names(cluster, segment_key)

@@ -32,7 +32,8 @@ def test_publish_then_resolve_on_another_node(node, other_node, namespace):
     outcome, version = response.json, response.get_version()
     assert outcome["outcome"] == "committed"
     assert outcome["namespace"] == namespace
-    assert outcome["parts"] == [{"namespace": namespace, "name": "part", "version": version}]
+    bound_name = {"namespace": namespace, "name": "part", "version": version, "sequence": 1}
+    assert outcome["parts"] == [bound_name]
     assert outcome["evidence"]["segment_key"].startswith("logs/")
     assert response.headers["Idempotency-Key"] == outcome["operation_id"]
 

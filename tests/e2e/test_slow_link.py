@@ -86,7 +86,6 @@ def test_backup_writes_and_verifies_its_copies(pool, link, part_count, part_byte
     assert run_json(pool, "backup", *options)["bytes"] == part_count * part_bytes
 
 
-@pytest.mark.xfail(strict=True, reason="the probe must write one chunk within the timeout")
 def test_backup_creates_its_destination(pool, link):
     link.bytes_per_s = 2 * LINK_BYTES_PER_S  # A chunk of 8 MiB takes twice the timeout.
     publish_parts(pool.nodes[0], "t", create_parts(1, 1, 1000))
