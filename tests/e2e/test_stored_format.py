@@ -89,7 +89,10 @@ def check_receipts(node, expected):
     for receipt in (expected[key] for key in expected if key.endswith(("receipt", "refusal"))):
         path = format_path(receipt["namespace"], "operations", receipt["operation_id"])
         receipt.pop("message", None)
-        assert select_fields(node.request("GET", path).json, receipt) == receipt
+        outcome = node.request("GET", path).json
+        for part in outcome.get("parts", []):
+            assert part.pop("sequence") > 0  # No release before 0.5 returned it.
+        assert select_fields(outcome, receipt) == receipt
     headers = {"Idempotency-Key": expected["receipt"]["operation_id"]}
     retry = node.publish("db/größe", "first", {"a": b"first"}, headers)
     assert retry.get_version() == expected["receipt"]["parts"][0]["version"]
