@@ -82,10 +82,9 @@ class HedgedRead {
 
   Task<std::optional<Permit>> AcquireHedgePermit(TimePoint send_time) {
     if (!schedule_.IsOverdue(runtime_.GetTime() - send_time) || transfers_.MayWaitForLink()) {
-      // The length of a suffix is only an upper bound, and the reply is usually far shorter.
-      const bool has_known_size = request_.range && request_.range->offset.has_value();
-      co_return TryAcquireHedgePermit(
-          pool_, limiter_, has_known_size && size_bytes_ > kDefaultMetadataBytes ? size_bytes_ : 0);
+      // The reply to a read of the default suffix is usually far shorter.
+      co_return TryAcquireHedgePermit(pool_, limiter_,
+                                      size_bytes_ > kDefaultMetadataBytes ? size_bytes_ : 0);
     }
     if (!co_await controller_.AcquireOverdueCopy(transfers_.GetOverduePurpose(), 0,
                                                  context_.deadline)) {

@@ -17,7 +17,8 @@ size_t RedundancyBudget::GrantRepeatedBytes(size_t demand_bytes, double headroom
   const double surplus_bytes =
       headroom > 0 ? std::max(0.0, balance_bytes_ - GetHedgeReserveBytes()) : 0;
   balance_bytes_ += spare_bytes;
-  return static_cast<size_t>(std::clamp(balance_bytes_, 0.0, spare_bytes + surplus_bytes));
+  // The headroom pays for `spare_bytes`, so an overdraft by hedges must not reduce them.
+  return static_cast<size_t>(spare_bytes + surplus_bytes);
 }
 
 bool RedundancyBudget::TrySpend(TimePoint now, Purpose purpose, size_t size_bytes) {
