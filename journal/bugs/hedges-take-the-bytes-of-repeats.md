@@ -8,10 +8,12 @@ repeats then got less than the spare bandwidth had paid for.
 | A budget eight times as large | 629 |
 | One round of read proofs | 650 |
 | Hedges that cost nothing | 483 |
-| Repeats always get the bytes of the headroom | 479 |
-| A hedged read of a suffix costs no bytes (chosen) | 483 |
+| Repeats always get the bytes of the headroom (chosen) | 479 |
+| A hedged read of a suffix costs no bytes (`d3942b56`) | 483 |
 
-The hedged read of a small register was charged 256 KiB, the upper bound of its range. The fourth option left that error in place.
+The hedged read of a small register is still charged 256 KiB, the upper bound of its range. The last option corrects that, but was taken back: with it, `key_write_limit` and
+`target_guarded_inserts` each failed with 3 of 8 seeds, including CI's. Their causes are not found, and their rates of failure without that option are not measured.
 
-With the fourth option, seed 1 of `throttled_bucket_settled` also had a stall of 1.7 s, and a p99 of 926 ms against 500. Seeds 2 to 6 had 336 to 437 ms with it, and
-330 to 454 without it. So that stall probably has another cause, which is not found. Commit `c3113d8f` shows it.
+With the chosen option, seed 1 of `throttled_bucket_settled` had a p99 of 926 ms against 500. A burst of throttled replies had cut one leader's limit from about 12 writes a second to 1.5.
+`kMaxGainScale` is now 1.75 instead of 2, and seeds 1 to 3 have 340 to 382 ms. With 1.5, `LimitEndsAfterTheBucketHasSplit` fails. The stall had occurred with only one of six seeds, so three
+seeds do not show that it is gone.

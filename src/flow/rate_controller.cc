@@ -23,7 +23,7 @@ constexpr double kMaxGain = 0.15;
 // the gain is scaled by the recent throttled fraction divided by this, within the two bounds.
 constexpr double kFullGainThrottledFraction = 0.25;
 constexpr double kMinGainScale = 0.3;
-constexpr double kMaxGainScale = 2;
+constexpr double kMaxGainScale = 1.75;
 
 // An accepted run that should have had this many throttled replies suggests spare capacity.
 constexpr double kLongAcceptedRun = 3;
