@@ -47,3 +47,10 @@ The cause is not isolated. Small messages take the machines' CPU time, which the
 4. Prompt and hedged read proofs nearly doubled the GETs, and the I/O threads ran 82,000 jobs a second.
 
 The next runs should have no events, and turn these off in turn. First the scripts must keep the calls when an exchange between hosts fails.
+
+## Which mechanism sustains the overload?
+
+The counters of that run point at the shared table. 614 fences a second (S110) each went to all its shards, and nearly all found their receipt, so they were the repeated
+operations. A fence follows a takeover, and 5,000 releases went to nodes that "got no answer". New peer connections took 459 ms at the median, which exceeds the timeout of a ping.
+
+One machine cannot hold 300 nodes at this rate. So the standard fleet runs without events, with one suspect removed at a time: plain ids, the split, the shared table and the I/O threads.

@@ -75,16 +75,16 @@ class HostRun(ABC):
         self.start_sampler(self._sample_usage)
         for event in self.plan.events:
             self.timeline.sleep_until(event.start_s - SELECTION_LEAD_S)
-            with self._record_error(event.name):
+            with self.record_error(event.name):
                 self.run_event(event)
         self.timeline.sleep_until(self.plan.duration_s + 1)
         deadline = self.timeline.start_time + self.plan.duration_s
         deadline += 2 * self.options.settle_timeout + REPORT_TIMEOUT_S
-        with self._record_error("after the load"):
+        with self.record_error("after the load"):
             self.finish_measurement(deadline)
         for kind, process in self.processes:
             if kind != "generator":
-                with self._record_error(kind):
+                with self.record_error(kind):
                     process.check_running()
         # The other hosts' generators still read through this host's nodes or emulator.
         self.coordinator.publish_value("finished", True)
@@ -117,6 +117,14 @@ class HostRun(ABC):
         with self.timeline.lock:
             self.timeline.seconds[event.start_s].peaks["event.start_delay_ms"] = delay_ms
 
+    @contextlib.contextmanager
+    def record_error(self, context: str) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            traceback.print_exc()
+            self.summary["errors"].append(f"host {self.host.index}, {context}: {error!r}")
+
     def _sample_usage(self) -> list[Sample]:
         samples = [sample_host()]
         for kind, process in self.processes:
@@ -129,11 +137,3 @@ class HostRun(ABC):
             self.summary["seconds"] = [second.encode_json() for second in self.timeline.seconds]
         text = json.dumps(self.summary, separators=(",", ":"))
         (self.output_directory / SUMMARY_NAME).write_bytes(lzma.compress(text.encode(), preset=2))
-
-    @contextlib.contextmanager
-    def _record_error(self, context: str) -> Iterator[None]:
-        try:
-            yield
-        except Exception as error:
-            traceback.print_exc()
-            self.summary["errors"].append(f"host {self.host.index}, {context}: {error!r}")

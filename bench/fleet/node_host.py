@@ -204,11 +204,13 @@ class NodeHost(HostRun):
         node.process.restart()
 
     def _fetch_scope(self, event: Event) -> EventScope:
-        nodes = set() if event.kind.target == "none" else set(self.get_affected_nodes(event))
-        tables = {
-            table
-            for host in self.plan.node_hosts
-            if nodes.intersection(host.node_indexes)
-            for table in self.fetch_event_value("affected_tables", event, host)
-        }
+        """A failed exchange is an error of the run, but the calls are still imported."""
+        nodes: set[int] = set()
+        tables: set[int] = set()
+        with self.record_error(f"the scope of {event.name}"):
+            if event.kind.target != "none":
+                nodes.update(self.get_affected_nodes(event))
+            for host in self.plan.node_hosts:
+                if nodes.intersection(host.node_indexes):
+                    tables.update(self.fetch_event_value("affected_tables", event, host))
         return EventScope(event, nodes, tables)
