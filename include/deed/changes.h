@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,10 @@ struct ChangeRequest {
   // Bounds the wait for the first change. Reads of the store may take 2 s longer.
   std::chrono::milliseconds timeout = kDefaultTimeout;
   bool include_attributes = false;  // Sets PartInfo::attributes of the added parts.
+  // Reads the log of the retained transactions instead of the feed (docs/access.md). `after` is
+  // then the revision of the previous page of the log, and by default precedes the oldest entry.
+  // The call waits for no change, so an empty page ends the log.
+  bool reads_log = false;
 };
 
 struct RemovedPart {
@@ -31,6 +36,11 @@ struct ChangeEntry {
   OperationId operation_id;
   std::vector<PartInfo> added = {};
   std::vector<RemovedPart> removed = {};
+  // See Transaction::principal. It is "ttl" if the removed parts have expired.
+  std::string principal = {};
+  uint64_t commit_time_ms = 0;
+  bool are_parts_omitted =
+      false;  // Only in the log: both lists are empty, since they are too long.
 };
 
 struct ChangePage {

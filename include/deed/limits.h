@@ -7,6 +7,7 @@
 namespace deed {
 
 inline constexpr size_t kMaxServerIdBytes = 255;
+inline constexpr size_t kMaxPrincipalBytes = 512;
 inline constexpr size_t kMaxNamespaceBytes = 255;
 inline constexpr size_t kMaxPartNameBytes = 1024;
 inline constexpr size_t kMaxFilePathBytes = 1024;

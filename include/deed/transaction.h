@@ -153,6 +153,9 @@ struct Transaction {
   // try's receipt may have been dropped, the outcome is kUnresolved with kBelowHorizon. A first try
   // that states its own timestamp saves the search of older receipts in the store.
   std::optional<uint64_t> min_try_time_ms = {};
+  // Who commits, such as a user of the database: UTF-8 without NUL. It is stored with the outcome
+  // and the changes. Default: "node:" and the server id.
+  std::string principal = {};
 };
 
 // Returns the namespace that keeps the operation's receipt: the least one that it mutates.
@@ -224,6 +227,9 @@ struct [[nodiscard]] Outcome {
   std::string shard_key_delimiter = {};
   // For kCommitted. Opaque. A read of the home namespace with this `min_revision` sees the commit.
   std::string revision = {};
+  // Transaction::principal of the try that decided the outcome. It is empty without `evidence`,
+  // for an abort, and for an operation that a version before 0.5 has executed.
+  std::string principal = {};
 };
 
 }  // namespace deed

@@ -43,6 +43,7 @@ class Planner {
 
   std::optional<std::vector<Change>> Plan() {
     receipt_.set_operation_id(operation_.operation_id());
+    receipt_.set_principal(operation_.principal());
     receipt_.set_mutation_digest(operation_.mutation_digest());
     receipt_.set_content_digest(operation_.content_digest());
     if (operation_.has_claim() && operation_.mutations().empty()) {
@@ -80,6 +81,7 @@ class Planner {
     for (Change& change : changes_) {
       if (IsVisibleChange(change.header) && !change.header.has_receipt()) {
         change.header.set_operation_id(operation_.operation_id());
+        change.header.set_principal(operation_.principal());
       }
     }
     return SpendOnRemovedParts() ? std::optional(std::move(changes_)) : std::nullopt;

@@ -28,6 +28,8 @@ void EventBuilder::AddChange(const Change& change, uint64_t log_id) {
   event.mutable_position()->set_index(header.last_index());
   event.mutable_position()->set_log_id(log_id);
   event.set_operation_id(header.operation_id());
+  event.set_principal(header.principal());
+  event.set_time_ms(header.time_ms());
   event.set_try_id(header.try_id());
   event.set_share_count(header.share_count());
   if (!header.drop_list().drops().empty()) {

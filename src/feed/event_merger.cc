@@ -35,6 +35,8 @@ class TransactionGraph {
     nodes_.resize(std::max(nodes_.size(), index + 1));
     ChangeEntry& entry = nodes_[index].entry;
     entry.operation_id = share.operation_id;
+    entry.principal = std::move(share.principal);
+    entry.commit_time_ms = share.commit_time_ms;
     for (RemovedPart& part : share.removed) {
       AddWriter(part.name, index);
       entry.removed.push_back(std::move(part));
@@ -94,7 +96,9 @@ class TransactionGraph {
 Result<ChangeEntry> DecodeEvent(const pb::FeedEvent& event, bool includes_attributes) {
   pb::FeedParts parts;
   DEED_RETURN_IF_ERROR(ParseMessage(event.parts(), parts));
-  ChangeEntry entry{.operation_id = {CopyBytes<16>(event.operation_id())}};
+  ChangeEntry entry{.operation_id = {CopyBytes<16>(event.operation_id())},
+                    .principal = event.principal(),
+                    .commit_time_ms = event.time_ms()};
   for (const pb::Part& part : parts.added()) {
     entry.added.push_back(GetPartInfo(part, includes_attributes));
   }

@@ -16,6 +16,9 @@ pb::Change SelectFeedFields(const pb::Change& header) {
   fields.set_last_index(header.last_index());
   fields.set_operation_id(header.has_receipt() ? header.receipt().operation_id()
                                                : header.operation_id());
+  fields.set_principal(header.has_receipt() ? header.receipt().principal() : header.principal());
+  fields.set_time_ms(header.transaction_time_ms() > 0 ? header.transaction_time_ms()
+                                                      : header.time_ms());
   fields.set_try_id(header.try_id());
   fields.set_share_count(header.share_count());
   if (header.has_move_target()) {

@@ -168,6 +168,7 @@ class ShardExpirer {
       draft.MoveChangesTo(changes, time_ms, session_->tuning().max_parts_per_change);
       for (Change& change : changes) {
         change.header.set_operation_id(std::string(ViewBytes(id.bytes)));
+        change.header.set_principal("ttl");
         pool_.runtime.Count<"node.parts_expired">(change.removed.size());
       }
     }

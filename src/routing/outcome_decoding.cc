@@ -60,6 +60,7 @@ Outcome DecodeOutcome(const std::string& pool_id, const OperationId& id, const s
       receipt.refusal() == pb::Receipt::NONE ? OutcomeKind::kCommitted : OutcomeKind::kRefused;
   outcome.reason = GetReason(receipt.refusal());
   outcome.message = receipt.message();
+  outcome.principal = receipt.principal();
   // An abort that precedes its operation cannot tell whether the namespace is the home, or is
   // mutated at all. Every later call gets the same outcome.
   if (outcome.reason == Reason::kAborted && !id.IsAligned()) {

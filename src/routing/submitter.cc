@@ -69,6 +69,9 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
   pb::Operation& operation = *request.message.mutable_execute();
   operation = std::move(transaction.operation);
   operation.set_owner(identity_.server_id);
+  if (operation.principal().empty()) {
+    operation.set_principal("node:" + identity_.server_id);
+  }
   request.caller = transaction.caller;
   call.SetId(may_replace_id ? AlignIdWithOperation(id, call.home, operation,
                                                    GetShardKeyDelimiter(maps_.Get(call.home)))

@@ -145,6 +145,7 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
   header.set_try_id(intent.try_id());
   header.set_transaction_time_ms(intent.time_ms());
   header.set_operation_id(intent.operation_id());
+  header.set_principal(intent.principal());
   header.set_share_count(intent.share_count());
   if (intent.has_map()) {
     pb::MoveTarget& target = *header.mutable_move_target();

@@ -154,6 +154,7 @@ void CountShares(const pb::Operation& operation, ShareMap& shares) {
   for (auto& [shard, share] : shares) {
     pb::Intent& intent = share.intent;
     intent.set_operation_id(operation.operation_id());
+    intent.set_principal(operation.principal());
     // Both conditions hold in all shares of a namespace, or in none.
     const bool is_changed = intent.version_count() > 0 || !intent.removed().prefixes().empty();
     if (const uint32_t count = share_counts.at(GetNamespace(shard)); is_changed && count > 1) {
