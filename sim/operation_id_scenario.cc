@@ -189,14 +189,18 @@ class OperationIdScenario {
     if (const SessionPointer session = node.core().components().own_log.GetSession()) {
       const auto shards = session->shards();
       for (const auto& [id, shard] : shards) {
-        node.tasks().Spawn(ReleaseShard(node, session, shard));
+        node.tasks().Spawn(ReleaseShard(node, session, shard, random_.DrawBool(0.5)));
       }
     }
   }
 
-  static Task<> ReleaseShard(SimNode& node, SessionPointer session, ShardLeaderPointer shard) {
+  // A planned move closes the claim lease first, and the unloader does not.
+  static Task<> ReleaseShard(SimNode& node, SessionPointer session, ShardLeaderPointer shard,
+                             bool closes_claim_lease) {
     const TimePoint deadline = node.runtime().GetTime() + 10s;
-    co_await CloseClaimLease(node.core().components().claim_witness, shard, deadline);
+    if (closes_claim_lease) {
+      co_await CloseClaimLease(node.core().components().claim_witness, shard, deadline);
+    }
     std::ignore = co_await session->Release(shard, deadline, "");
   }
 

@@ -5,7 +5,7 @@ import os
 import signal
 
 import pytest
-from harness import create_files, wait_until
+from harness import create_files, format_path, wait_until
 from pool_objects import PoolObjects
 
 BINDING_KEY = f"namespaces/{b'table'.hex()}.ns"
@@ -180,6 +180,31 @@ def test_segment_before_a_seal_is_discarded_only_on_request(cluster):
         assert_corrupt(node.resolve("table", "lost"))
     cluster.run_deed("gc", "run", exit_code=1)
 
+    assert run_json(cluster, "repair", "--discard-lost")["losses"] == [loss]
+    assert_pool_is_intact(cluster, parts)
+
+
+def test_segment_before_a_seal_is_deleted_under_a_running_node(cluster):
+    """The node has read the records for the seal, so only the files of the part are lost."""
+    pool, node = PoolObjects(cluster), cluster.nodes[0]
+    parts = publish_parts(node)
+    version = node.publish("table", "lost", create_files()).get_version()
+    segment_key, _ = crash_and_seal(cluster)
+    pool.delete(segment_key)
+
+    def assert_only_files_are_lost():
+        assert node.resolve("table", "lost").expect(200).json["version"] == version
+        assert_corrupt(node.request("GET", format_path("table", "parts", "lost", "archive")))
+
+    assert_only_files_are_lost()
+    assert_fsck_names(cluster, segment_key)
+    cluster.run_deed("gc", "run", exit_code=1)
+    for options in (["--dry-run"], ["--dry-run", "--discard-lost"], []):
+        (loss,) = run_json(cluster, "repair", *options, exit_code=1)["losses"]
+        assert (loss["namespace"], loss["object_key"]) == ("table", segment_key)
+        assert_only_files_are_lost()
+
+    assert loss["part"] == "lost"
     assert run_json(cluster, "repair", "--discard-lost")["losses"] == [loss]
     assert_pool_is_intact(cluster, parts)
 
