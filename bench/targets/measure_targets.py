@@ -40,9 +40,11 @@ CASES = {
     "one-table": Case(12, 1600, {"shared_table_fraction": 1}),
     "guarded-2400": Case(12, 2400, read_workload("guarded_inserts")),
     "guarded-8000": Case(12, 8000, read_workload("guarded_inserts")),
+    "guarded-8000-properties": Case(12, 8000, read_workload("guarded_inserts_with_properties")),
     "one-leader": Case(300, 26_000, SMALL_PARTS, node_arguments=("--max-shards=1",)),
     "300-writers": Case(300, 20_000, SMALL_PARTS),
     "300-writers-partitioned": Case(300, 20_000, read_workload("partitioned_table")),
+    "300-writers-shard-key": Case(300, 20_000, read_workload("shard_key_table")),
     "300-writers-step": Case(
         300, 20_000, SMALL_PARTS, bench_arguments=("--rate-change", "0", "86400", "2")
     ),
