@@ -165,7 +165,7 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `sim/transaction_oracle.cc` ignores the mutations of properties; `sim/load/ledger.cc` tracks them | As strict; not reviewed | Only `deed-sim --engine` sends them, and it has its own oracle. |
 | The workloads `guarded_inserts.json` (now with 64 partitions) and `partitioned_table.json` set `uses_properties` | Another workload; not reviewed | They use the shard key. `"uses_properties": 0` gives the earlier calls. |
 | `TellsSlowFromBusyAndIgnoresOnePause` varies the duration of fixed work instead of the rate of operations | Follows the design | An unchanged rate on a fast core was the false degradation of a successor, and must now count as busy. |
-| `BusyLogsMergeAndReadersLearnTheRoutesByGossip` expects no merge until 1 s before `min_uncongested_duration`, instead of 5 s | As strict | That duration is now 5 s. |
+| `BusyLogsMergeAndReadersLearnTheRoutesByGossip` expects no merge until 1 s before `min_uncongested_duration`, instead of 5 s | As strict | That duration is now 5 s. The merge must follow it within 15 s, as before. |
 
 ## Errors that the history checker permits
 

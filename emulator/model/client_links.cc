@@ -31,10 +31,16 @@ Task<> ClientLinks::Transfer(Runtime& runtime, std::string client, uint64_t byte
 TimePoint ClientLinks::ReserveLink(const std::string& client, TimePoint earliest_start,
                                    Duration duration) {
   const std::scoped_lock lock(mutex_);
-  const auto link = link_names_.find(client);
-  TimePoint& idle_time = idle_times_[link == link_names_.end() ? client : link->second];
-  idle_time = std::max(idle_time, earliest_start) + duration;
-  return idle_time;
+  const auto name = link_names_.find(client);
+  Link& link = links_[name == link_names_.end() ? client : name->second];
+  link.idle_time =
+      std::max(link.idle_time, earliest_start) + duration_cast<Duration>(duration * link.slowdown);
+  return link.idle_time;
+}
+
+void ClientLinks::SetSlowdown(const std::string& link_name, double factor) {
+  const std::scoped_lock lock(mutex_);
+  links_[link_name].slowdown = factor;
 }
 
 }  // namespace deed

@@ -26,13 +26,21 @@ class ClientLinks {
   Task<> Transfer(Runtime& runtime, std::string client, uint64_t byte_count,
                   uint64_t bytes_per_second, TransferProgress* progress);
 
- private:
-  // Returns the end of the next free period of `duration` on the link.
+  // Returns the end of the next free period of `duration` on the link of `client`.
   TimePoint ReserveLink(const std::string& client, TimePoint earliest_start, Duration duration);
+
+  // Multiplies the durations of all later transfers on the link `link_name` by `factor`.
+  void SetSlowdown(const std::string& link_name, double factor);
+
+ private:
+  struct Link {
+    TimePoint idle_time;
+    double slowdown = 1;
+  };
 
   std::mutex mutex_;
   absl::flat_hash_map<std::string, std::string> link_names_;  // By client.
-  absl::flat_hash_map<std::string, TimePoint> idle_times_;    // When each link becomes idle.
+  absl::flat_hash_map<std::string, Link> links_;              // By name.
 };
 
 }  // namespace deed

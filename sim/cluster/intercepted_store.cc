@@ -1,5 +1,7 @@
 #include "sim/cluster/intercepted_store.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <optional>
 #include <type_traits>
@@ -20,6 +22,8 @@ Task<Result<T>> InterceptedStore::Intercept(RequestInfo info, Task<Result<T>> re
                         info.key)
         .WithDetail(StoreError{.kind = StoreErrorKind::kTimeout});
   }
+  ++in_flight_count_;
+  const absl::Cleanup on_end = [this] { --in_flight_count_; };
   StoreEvent event{info.method,     info.key,
                    false,           is_bulk && info.method == StoreMethod::kGet,
                    info.body_bytes, info.key_count};

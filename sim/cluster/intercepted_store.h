@@ -48,6 +48,9 @@ class InterceptedStore final : public ObjectStore {
 
   void SetInterceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
 
+  // Of the requests that have a connection.
+  size_t in_flight_count() const { return in_flight_count_; }
+
   // Returns the store of a zonal bucket, which has its own connections and this one's interceptor.
   std::unique_ptr<InterceptedStore> CreateSibling(ObjectStore& store);
 
@@ -81,6 +84,7 @@ class InterceptedStore final : public ObjectStore {
   const ConnectionLimits limits_;
   Semaphore control_connections_;
   Semaphore bulk_connections_;
+  size_t in_flight_count_ = 0;
   Interceptor interceptor_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <functional>
 #include <numeric>
 #include <utility>
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kRestartDelay = 300ms;
 constexpr Duration kBlobReadInterval = 16ms;
 constexpr Duration kMeanChurnFaultDuration = 10s;
+constexpr Duration kMaxStealPeriod = 8s;
 
 using NodeList = std::vector<size_t>;
 
@@ -124,6 +126,25 @@ class FaultInjection {
         GetNode(index).runtime().SetCpuSlowdown(parameters_.cpu_slowdown * factor);
       }
     });
+  }
+
+  // In each period, other tenants take between a quarter and all of `stolen_fraction`.
+  Task<> StealCores() {
+    const auto steal = [this](size_t machine) -> Task<> {
+      SeededRandom random = fleet_.cluster().scheduler().CreateRandom();
+      while (GetTime() < end_time_) {
+        fleet_.SetStolenFraction(
+            machine, parameters_.stolen_fraction * std::lerp(0.25, 1.0, random.GenerateFraction()));
+        co_await SleepUntil(
+            std::min(end_time_, GetTime() + GenerateDuration(random, kMaxStealPeriod)));
+      }
+      fleet_.SetStolenFraction(machine, 0);
+    };
+    TaskScope scope(fleet_.runtime());
+    for (size_t machine = 0; machine < machine_count_; ++machine) {
+      scope.Spawn(steal(machine));
+    }
+    co_await scope.Join();
   }
 
   Task<> SlowDownLink() {
@@ -444,6 +465,7 @@ constexpr auto kFaults = std::to_array<NamedFault>({
     {"stalled_store", &FaultInjection::StallStorePath},
     {"failing_checkpoints", &FaultInjection::FailCheckpoints},
     {"slow_cpu", &FaultInjection::SlowDownCpu},
+    {"cpu_shortage", &FaultInjection::StealCores},
     {"slow_link", &FaultInjection::SlowDownLink},
     {"burst", &FaultInjection::MultiplyLoad},
     {"shared_burst", &FaultInjection::MultiplySharedLoad},

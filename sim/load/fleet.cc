@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "runtime/combinators.h"
 
 namespace deed::sim::load {
@@ -10,6 +12,13 @@ namespace {
 // Those of deed::Node's destructor.
 constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kCloseTimeout = 5s;
+
+// The machines of the standard fleet. journal/cpu-shortage.md has the calibration.
+constexpr Duration kCoreSampleInterval = 50ms;
+constexpr double kNetworkCoresPerNode = 0.2;
+constexpr uint64_t kMessageOverheadBytes = uint64_t{4} << 10;
+// TCP and TLS, in messages on the link and in the CPU time of store requests.
+constexpr int kHandshakeMessageCount = 4;
 
 StoreModelOptions GetStoreOptions(const Parameters& parameters) {
   StoreModelOptions options = parameters.store;
@@ -32,6 +41,12 @@ Fleet::Fleet(const Parameters& parameters)
   if (parameters.has_shared_links) {
     cluster_.network().ShareLinks(cluster_.server(),
                                   cluster_.server().options().client_bytes_per_second);
+  }
+  if (parameters.cores_per_node > 0) {
+    cluster_.network().shared_links()->set_message_overhead_bytes(kMessageOverheadBytes);
+    for (size_t machine = 0; machine <= GetMachine(size() - 1); ++machine) {
+      core_schedulers_.Spawn(ShareCores(machine));
+    }
   }
   if (parameters.has_zonal_logs) {
     cluster_.EnableZonalLogs();
@@ -91,6 +106,54 @@ NodeConfig Fleet::CreateConfig(size_t index) {
   return config;
 }
 
+Duration Fleet::DelayStoreEvent(Server& server, SimNode& node, const StoreEvent& event) {
+  const TimePoint now = runtime_.GetTime();
+  if (event.is_reply) {
+    return Duration::zero();
+  }
+  if (parameters_.cores_per_node == 0) {
+    return server.stall_end_time - now;
+  }
+  const bool is_new = server.store_connections.RecordRequest(node.store().in_flight_count(), now);
+  opened_connection_count_ += is_new ? 1 : 0;
+  const int handshake_count = is_new ? kHandshakeMessageCount : 0;
+  for (int count = 0; count < handshake_count; ++count) {
+    node.runtime().ChargeCpu(&CpuCosts::store_request);
+  }
+  const Duration link_delay = cluster_.network().shared_links()->ReserveStoreMessages(
+                                  node.address(), now, 1 + handshake_count) -
+                              now;
+  // Both round trips of a handshake wait in the link's queue, and so does the request.
+  return std::max(server.stall_end_time - now, link_delay * (is_new ? 3 : 1));
+}
+
+// Processor sharing: all threads of the machine slow down by one factor, those of its network too.
+Task<> Fleet::ShareCores(size_t machine) {
+  const std::vector<size_t> indexes = ListMachineNodes(machine);
+  const auto node_count = static_cast<double>(indexes.size());
+  for (double slowdown = 1;;) {
+    co_await Sleep(runtime_, kCoreSampleInterval);
+    double thread_count = kNetworkCoresPerNode * node_count;  // Of those that are runnable.
+    for (const size_t index : indexes) {
+      if (Server& server = servers_[index]; server.node != nullptr) {
+        const Duration busy_time = server.node->runtime().busy_time();
+        thread_count +=
+            std::min(1.0, 1.0 * (busy_time - std::exchange(server.sampled_busy_time, busy_time)) /
+                              kCoreSampleInterval);
+      }
+    }
+    const double core_count =
+        parameters_.cores_per_node * node_count * (1 - stolen_fractions_[machine]);
+    slowdown = std::midpoint(slowdown, std::max(1.0, thread_count / core_count));
+    cluster_.network().shared_links()->SetSlowdown(fmt::format("machine{}", machine), slowdown);
+    for (const size_t index : indexes) {
+      if (SimNode* node = FindNode(index)) {
+        node->runtime().SetCpuSlowdown(parameters_.cpu_slowdown * slowdown);
+      }
+    }
+  }
+}
+
 Task<> Fleet::StartNode(size_t index) {
   while (servers_[index].node == nullptr) {
     SimNode& node = cluster_.AddNode(CreateConfig(index));
@@ -98,10 +161,9 @@ Task<> Fleet::StartNode(size_t index) {
     if (SharedLinks* links = cluster_.network().shared_links()) {
       links->AddNode(node.address(), fmt::format("machine{}", GetMachine(index)));
     }
-    node.store().SetInterceptor([this, index](const StoreEvent& event) {
+    node.store().SetInterceptor([this, index, &node](const StoreEvent& event) {
       meter_.RecordEvent(index, event, runtime_.GetTime());
-      return event.is_reply ? Duration::zero()
-                            : servers_[index].stall_end_time - runtime_.GetTime();
+      return DelayStoreEvent(servers_[index], node, event);
     });
     if ((co_await SpawnFuture(node.tasks(), node.Start()).Take()).ok()) {
       servers_[index].node = &node;
@@ -170,6 +232,7 @@ Metrics Fleet::GetTotals() {
         static_cast<double>(store.server_error_counts[method]);
   }
   totals["cpu_us"] = static_cast<double>(cpu_time / 1us);
+  totals["store_connections"] = opened_connection_count_;
   totals["peer_calls"] = static_cast<double>(cluster_.network().request_count());
   totals["cross_zone_bytes"] = static_cast<double>(cluster_.network().cross_zone_bytes());
   totals["stored_objects"] = static_cast<double>(store.object_count);

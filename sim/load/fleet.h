@@ -13,6 +13,7 @@
 #include "data/semaphore.h"
 #include "sim/cluster/cluster.h"
 #include "sim/load/parameters.h"
+#include "sim/load/store_connections.h"
 #include "sim/load/store_meter.h"
 
 namespace deed::sim::load {
@@ -29,7 +30,8 @@ struct CallHead {
 };
 
 // The servers of a run, identified by their index, and the way from a client to each. Consecutive
-// servers form a machine, which is the unit of a fault. Each has its own core.
+// servers form a machine, which is the unit of a fault. Each has its own core, unless
+// Parameters::cores_per_node is set.
 class Fleet {
  public:
   static constexpr size_t kZoneCount = 3;
@@ -68,6 +70,9 @@ class Fleet {
   void StallStoreRequests(size_t index, TimePoint end_time) {
     servers_[index].stall_end_time = end_time;
   }
+
+  // Other tenants take `fraction` of the machine's cores from now on.
+  void SetStolenFraction(size_t machine, double fraction) { stolen_fractions_[machine] = fraction; }
 
   // Runs `handler(node, remaining_timeout)` on the server, as its HTTP API would. Returns nullopt
   // if the connection is refused or reset, or has no response soon after the timeout. A handler
@@ -120,6 +125,8 @@ class Fleet {
     int start_count = 0;
     size_t pending_bytes = 0;
     TimePoint stall_end_time;
+    Duration sampled_busy_time{};
+    StoreConnections store_connections;
     size_t idle_connection_count = 0;
     size_t unaccepted_connection_count = 0;
     size_t accepted_connection_count = 0;
@@ -178,14 +185,20 @@ class Fleet {
   Task<bool> Connect(Server& server, TimePoint deadline);
   static Task<> AcceptConnection(Server& server);
   NodeConfig CreateConfig(size_t index);
+  // Returns the time for which the event waits.
+  Duration DelayStoreEvent(Server& server, SimNode& node, const StoreEvent& event);
+  Task<> ShareCores(size_t machine);
 
   const Parameters& parameters_;
   StoreMeter meter_;
   std::vector<Server> servers_;
   size_t max_pending_bytes_ = 0;
   Duration ended_node_cpu_time_{};
+  std::map<size_t, double> stolen_fractions_;  // By machine.
+  double opened_connection_count_ = 0;
   Cluster cluster_;
   SimRuntime runtime_{cluster_.scheduler()};
+  TaskScope core_schedulers_{runtime_};
 };
 
 }  // namespace deed::sim::load

@@ -120,6 +120,11 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
       ->check(CLI::Range(0.01, 1e6));
   app.add_flag("--shared-links", parameters.has_shared_links,
                "--link-mib is that of a machine, for its store requests and peer calls together");
+  app.add_option("--cores-per-node", parameters.cores_per_node,
+                 "If positive, the nodes and the network of a machine share its cores, and each "
+                 "message takes time on its link")
+      ->check(CLI::Range(0.0, 100.0))
+      ->needs("--shared-links");
   app.add_option("--machines", parameters.max_machine_count, "The most that the nodes run on")
       ->check(CLI::Range(3, 1000));
   app.add_option("--zone-latency-us", parameters.zone_latency_us, "Added between zones, each way")
@@ -162,6 +167,9 @@ void AddFaultOptions(CLI::App& app, Parameters& parameters) {
                  "Seconds; 0 is the whole measurement");
   app.add_option("--factor", parameters.fault_factor, "Of a slowdown or a burst")
       ->check(CLI::Range(1.0, 1e4));
+  app.add_option("--stolen-fraction", parameters.stolen_fraction,
+                 "The most of a machine's cores that other tenants take in cpu_shortage")
+      ->check(CLI::Range(0.0, 0.95));
   app.add_option("--write-limit", parameters.bucket_writes_per_second,
                  "The bucket's writes/s after the warm-up, for 300 nodes; scaled to --nodes")
       ->check(rate);

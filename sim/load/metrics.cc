@@ -227,6 +227,14 @@ class MetricBuilder {
           std::max(request_ratio, GetRate("requests", {1.0 * end_s - kWindowS, 1.0 * end_s}) /
                                       GetRate("requests", baseline_));
     }
+    // The work for each offered part during the fault, relative to the warm-up.
+    const double load_ratio = GetEventRate(measurements_.arrival_times_s, fault_) /
+                              GetEventRate(measurements_.arrival_times_s, baseline_);
+    for (const std::string name : {"requests", "peer_calls", "cpu_us", "uploaded_bytes"}) {
+      metrics_["fault_" + name + "_ratio"] =
+          GetRate(name, fault_) / GetRate(name, baseline_) / load_ratio;
+    }
+    metrics_["degradations"] = GetIncrease("node.degradations");
     metrics_["extra_requests_per_node"] =
         (GetRate("requests", whole_) - GetRate("requests", baseline_)) * whole_.end_s /
         static_cast<double>(parameters_.node_count);

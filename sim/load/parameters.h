@@ -56,6 +56,8 @@ struct Parameters {
   size_t max_machine_count = 30;
   double link_mib_per_second = 400;
   bool has_shared_links = false;
+  double cores_per_node = 0;
+  double stolen_fraction = 0.4;
   int zone_latency_us = 500;
   // A scenario shows the steady state, which a real fleet reaches after a minute.
   PlacementTuning placement{.min_uncongested_duration = 2s};

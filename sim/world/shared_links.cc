@@ -17,6 +17,18 @@ void SharedLinks::AddNode(const std::string& address, const std::string& machine
   store_.download_links().AssignLink(address, machine);
 }
 
+TimePoint SharedLinks::ReserveStoreMessages(const std::string& address, TimePoint now,
+                                            int message_count) {
+  const LatencyModel link{.bytes_per_second = bytes_per_second_};
+  return store_.upload_links().ReserveLink(
+      address, now, link.GetTransferTime(message_count * message_overhead_bytes_));
+}
+
+void SharedLinks::SetSlowdown(const std::string& machine, double factor) {
+  store_.upload_links().SetSlowdown(machine, factor);
+  store_.download_links().SetSlowdown(machine, factor);
+}
+
 Task<bool> SharedLinks::Transfer(std::string from, std::string to, uint64_t size_bytes,
                                  std::function<bool()> is_cancelled) {
   Stream& stream = streams_[{from, to, is_cancelled != nullptr}];
@@ -27,7 +39,8 @@ Task<bool> SharedLinks::Transfer(std::string from, std::string to, uint64_t size
     co_return false;
   }
   const bool is_idle = stream.delivered_bytes == stream.written_bytes;
-  const uint64_t end_offset = stream.written_bytes += size_bytes + kHeaderBytes;
+  const uint64_t end_offset = stream.written_bytes +=
+      size_bytes + kHeaderBytes + message_overhead_bytes_;
   if (is_idle) {
     deliveries_.Spawn(DeliverBytes(std::move(from), std::move(to), stream));
   }

@@ -25,6 +25,14 @@ class SharedLinks {
 
   void AddNode(const std::string& address, const std::string& machine);
 
+  // Each later message occupies the links as long as this many further bytes would.
+  void set_message_overhead_bytes(uint64_t size_bytes) { message_overhead_bytes_ = size_bytes; }
+  // Returns the time at which `message_count` messages to the store have left the link of
+  // `address`.
+  TimePoint ReserveStoreMessages(const std::string& address, TimePoint now, int message_count);
+  // Divides the bandwidth of `machine` by `factor`, in both directions.
+  void SetSlowdown(const std::string& machine, double factor);
+
   // Returns true when a message of `size_bytes` has crossed the links of both addresses. Requests
   // and replies use different streams. Returns false for a request that `is_cancelled` before it
   // has entered the socket buffer. `is_cancelled` is null for a reply.
@@ -44,6 +52,7 @@ class SharedLinks {
   Runtime& runtime_;
   ModelServer& store_;
   const uint64_t bytes_per_second_;
+  uint64_t message_overhead_bytes_ = 0;
   std::map<std::tuple<std::string, std::string, bool>, Stream> streams_;
   TaskScope deliveries_{runtime_};
 };

@@ -454,7 +454,6 @@ TEST_F(LogTest, KnownBugLostLastSegmentIsTakenForTheEnd) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kCorrupt), "kCorrupt");
 }
 
-// Expected to fail: see journal/bugs/known_4_store_turns_unsafe.md.
 TEST_F(LogTest, SealKeepsAnEarlierSegmentIfTheStoreTurnsUnsafeAfterItsCheck) {
   OpenLog();
   CommitSegments(1);

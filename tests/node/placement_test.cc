@@ -225,7 +225,7 @@ TEST_F(PlacementTest, BusyLogsMergeAndReadersLearnTheRoutesByGossip) {
   const BackgroundLoad other_load(second_, "b");
   cluster_.scheduler().RunFor(PlacementTuning().min_uncongested_duration - 1s);
   EXPECT_EQ(ListLed(first_).size() * ListLed(second_).size(), 1);
-  cluster_.scheduler().RunFor(20s);
+  cluster_.scheduler().RunFor(16s);
   EXPECT_EQ(ListLed(first_).size() * ListLed(second_).size(), 0);
   EXPECT_EQ(cluster_.GetCounters()["log.seals_created"], 0);
   EXPECT_LT(std::max(load.max_latency(), other_load.max_latency()), 1s);

@@ -319,7 +319,6 @@ TEST_F(ShardTest, AListingPrefixDoesNotShowInternalParts) {
               ElementsAre());
 }
 
-// A step moves a few hundred parts.
 struct FlushedShardTest : ShardTest {
   FlushedShardTest() : ShardTest(/*flush_bytes=*/40'000) {}
 
