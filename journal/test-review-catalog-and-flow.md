@@ -50,3 +50,14 @@ No existing fault run and no existing load scenario has another limit, timing, w
 | Restores pass `allow_empty`, and are skipped beside an older node | Follows the manual. It is an incompatible change, which the changelog lists. |
 
 Two comments are obsolete: "Expected to fail" above `SealKeepsAnEarlierSegmentIfTheStoreTurnsUnsafeAfterItsCheck`, and "A step moves a few hundred parts" above `FlushedShardTest`.
+
+## Repairs of the catalog's checks
+
+| Item | Repair |
+|---|---|
+| 2 | `catalog_runs.pml` has `SCENARIO_ERASURE` and the four mutants again. A fifth ignores the resident shadows, which have replaced the frozen entries. |
+| 4 | A load may lack a catalog run only if a record has removed a listing of one of its runs since the load began, and a pack of that run has no reference. |
+| 6 | `ErasureProgressTest` covers the window of two epochs and the tail of a sealed log. |
+
+The mutants `erasure_ignores_copies` and `erasure_covers_every_part` survived because the oracle needed a copy of a segment that is older than the target's erased epoch.
+It now also compares the epoch that each copied span states with that of its shard and the round of its segment. Seed 41 catches both.

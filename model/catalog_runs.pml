@@ -7,6 +7,7 @@
  *   LOOKUP   A publish that has read runs binds no bound name.
  *   READER   A reader without a leader returns a version that was bound during its call.
  *   VIEW     A view returns the versions of its opening.
+ *   ERASURE  If no shard may keep removed entries, no listed run has a removed version (S35).
  *
  * Bounds: 2 names, 2 shards, 3 versions, 4 runs, 3 runs in a list, 2 splits or joins.
  *
@@ -290,8 +291,10 @@ inline resolve_reshard() {
 #ifndef MUTANT_VIEW_IS_NOT_INHERITED
     has_view[target] = has_view[target] || has_view[source];
 #endif
+#ifndef MUTANT_VIEW_INDEX_IS_NOT_RAISED
     last_index[target] =
         (last_index[source] > last_index[target] -> last_index[source] : last_index[target]);
+#endif
     forget_lookup();
     clear_list(moved);
     reshard = UNLOCKED
@@ -299,7 +302,11 @@ inline resolve_reshard() {
 
 /* All leaders lose their memory and their holds, and an undecided split is aborted. */
 inline take_over() {
+#ifdef MUTANT_SUCCESSOR_LOGS_UNHELD_OUTPUT
+    is_output_held = 0;
+#else
     end_job();
+#endif
     if
     :: reshard == PREPARED -> count_moved_runs(-1)
     :: else
@@ -346,6 +353,28 @@ inline check_view(name) {
     assert(!is_view_open || found == view_expected_version[name])
 }
 
+/* Sets `found` as MayKeepRemovedEntries does, and `older` if the shard lists a removed version. */
+inline examine_erasure(shard) {
+#ifndef MUTANT_ERASURE_IGNORES_RESIDENT_SHADOWS
+    found = found || ((recent[shard].entry[0] | recent[shard].entry[1]) & SHADOWS);
+#endif
+    for (i : 1 .. list[shard].size) {
+#ifndef MUTANT_ERASURE_KEEPS_SHARED_RUN
+        found = found || list[shard].range[i - 1] != written_range[list[shard].id[i - 1]];
+#endif
+        for (n : 0 .. NAME_COUNT - 1) {
+            newer = stored[list[shard].id[i - 1]].entry[n];
+#ifdef MUTANT_ERASURE_IGNORES_OVERWRITES
+            found = found || newer == SHADOWS;
+#else
+            found = found || (newer & SHADOWS);
+#endif
+            older = older || (VERSION(newer) != 0 && VERSION(newer) != bound_version[n])
+        }
+    }
+    skip
+}
+
 inline collect_runs() {
     for (n : 1 .. MAX_RUN) {
         if
@@ -376,6 +405,12 @@ inline end_step() {
 #ifdef SCENARIO_VIEW
     check_view(0);
     check_view(1);
+#endif
+#ifdef SCENARIO_ERASURE
+    found = 0; older = 0;
+    examine_erasure(0);
+    examine_erasure(1);
+    assert(found || !older);
 #endif
     skip
 }

@@ -26,7 +26,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "log.pml": [["SCENARIO_LOG"], ["SCENARIO_HANDOVER"], ["SCENARIO_RECEIPT"]],
     "collector.pml": [[], ["OBJECT_COUNT=2", "MAX_ROUND=3", "MAX_ADD_COUNT=2"]],
     "catalog_split.pml": [[]],
-    "catalog_runs.pml": [[f"SCENARIO_{name}"] for name in ("LOOKUP", "READER", "VIEW")],
+    "catalog_runs.pml": [[f"SCENARIO_{name}"] for name in ("LOOKUP", "READER", "VIEW", "ERASURE")],
     "collector_actors.pml": [[]],
     "index_correction.pml": [[]],
     "continued_records.pml": [[]],

@@ -254,7 +254,18 @@ void CatalogOracle::CheckViews(const pb::Change& change) {
 void CatalogOracle::AddRunReferences(const pb::CatalogRun& run, int64_t count) {
   for (const pb::Span& copy : run.copies()) {
     reference_counts_[copy.object_id()] += count;
+    if (count < 0) {
+      last_run_removals_ns_[copy.object_id()] = reporter_.TakeTimestamp();
+    }
   }
+}
+
+bool CatalogOracle::IsReleasedAfter(const pb::CatalogRun& run, int64_t time_ns) const {
+  return std::ranges::any_of(run.copies(), [&](const pb::Span& copy) {
+    const auto removal = last_run_removals_ns_.find(copy.object_id());
+    return removal != last_run_removals_ns_.end() && removal->second > time_ns &&
+           reference_counts_.at(copy.object_id()) == 0;
+  });
 }
 
 void CatalogOracle::AddReferences(const pb::Change& change, const pb::Part& part, int64_t count) {

@@ -36,6 +36,10 @@ class CatalogOracle {
   // Returns the timestamp of the last removal of a version that had a span in `object`.
   std::optional<int64_t> FindLastRemovalNs(const ObjectId& object) const;
 
+  // Returns true if a record has removed a listing of `run` after `time_ns`, and nothing references
+  // the pack of one of its copies. Only then may the store lack a run that was listed at that time.
+  bool IsReleasedAfter(const pb::CatalogRun& run, int64_t time_ns) const;
+
   TransactionOracle& transactions() { return transactions_; }
 
   const NamespaceModel& GetNamespace(const std::string& name) { return namespaces_[name]; }
@@ -81,6 +85,7 @@ class CatalogOracle {
   // By encoded ObjectId.
   std::map<std::string, int64_t> reference_counts_;
   std::map<std::string, int64_t> last_removals_ns_;
+  std::map<std::string, int64_t> last_run_removals_ns_;
 };
 
 // Returns the indexes of the states that were current at some time of `interval`, newest first.

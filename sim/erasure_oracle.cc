@@ -35,6 +35,9 @@ void ErasureOracle::ObserveChange(const pb::Change& change, const pb::Slot& slot
   }
   for (const pb::Part& part : change.added()) {
     CheckPart(part, state.erased_epoch);
+    if (!change.is_relocation() && !change.is_move()) {
+      CheckCopiedSpans(part, state.erased_epoch);
+    }
   }
   for (const uint64_t generation : std::views::values(state.run_generations)) {
     reporter_.Check(generation >= state.erased_epoch,
@@ -53,6 +56,22 @@ void ErasureOracle::CheckReport(uint64_t log_id, const pb::Head& head) {
     reporter_.Check(head.erasure().erased_epoch() <= epoch,
                     "S35: a head states erased epoch {}, but its term of {} has {}",
                     head.erasure().erased_epoch(), QuoteText(name), epoch);
+  }
+}
+
+// Only a span that was copied has a write time when its part is bound.
+void ErasureOracle::CheckCopiedSpans(const pb::Part& part, uint64_t erased_epoch) {
+  for (const pb::Span& span : part.content().spans()) {
+    const auto round = segment_rounds_.find(span.object_id());
+    if (span.size() == 0 || span.write_time_ms() == 0 || round == segment_rounds_.end()) {
+      continue;
+    }
+    reporter_.Check(span.erased_epoch() <= round->second,
+                    "S123: copy {} states erased epoch {} for a segment of round {}",
+                    QuoteText(part.name()), span.erased_epoch(), round->second);
+    reporter_.Check(erased_epoch <= span.erased_epoch(),
+                    "S123: copy {} states erased epoch {}, but its shard keeps epoch {}",
+                    QuoteText(part.name()), span.erased_epoch(), erased_epoch);
   }
 }
 

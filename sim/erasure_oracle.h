@@ -36,6 +36,7 @@ class ErasureOracle {
   };
 
   void CheckPart(const pb::Part& part, uint64_t erased_epoch);
+  void CheckCopiedSpans(const pb::Part& part, uint64_t erased_epoch);
 
   Reporter& reporter_;
   std::map<std::string, Shard> shards_;

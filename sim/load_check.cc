@@ -67,11 +67,16 @@ Task<> LoadCheck::CheckNamespace(std::string namespace_name, Duration timeout) {
   const Status parts_status =
       co_await CheckParts(namespace_name, state, {start_ns, context_.reporter.TakeTimestamp()},
                           context_.GetTime() + timeout);
-  // A run may be collected after the load. StoreOracle checks each deletion.
-  context_.reporter.Check(parts_status.ok() || IsTransient(parts_status.code()) ||
-                              parts_status.code() == StatusCode::kMissingObject,
-                          "S113: a catalog run of {} is unreadable: {}", namespace_name,
-                          parts_status.message());
+  const auto is_permitted = [&](const Status& status) {
+    const auto is_released = [&](const CatalogRunPointer& run) {
+      return context_.catalog.IsReleasedAfter(*run, start_ns);
+    };
+    return status.ok() || IsTransient(status.code()) ||
+           (status.code() == StatusCode::kMissingObject &&
+            std::ranges::any_of(state.part_table().runs().GetRuns(), is_released));
+  };
+  context_.reporter.Check(is_permitted(parts_status), "S113: a catalog run of {} is unreadable: {}",
+                          namespace_name, parts_status.message());
   for (const ReceiptRunPointer& run : state.receipts().runs().entries()) {
     const auto entry = model.receipt_run_end_times_ns.find(run->SerializeAsString());
     context_.reporter.Check(
@@ -83,9 +88,9 @@ Task<> LoadCheck::CheckNamespace(std::string namespace_name, Duration timeout) {
     return CheckReceipt(namespace_name, state, receipt_ids[index], deadline);
   };
   const Status status = co_await RunInParallel(node_.runtime(), receipt_ids.size(), 128, check);
-  context_.reporter.Check(status.ok() || IsTransient(status.code()),
-                          "S32: a receipt run of {} is unreadable: {}", namespace_name,
-                          status.message());
+  context_.reporter.Check(is_permitted(status),
+                          "S32: a receipt run or a catalog run of {} is unreadable: {}",
+                          namespace_name, status.message());
 }
 
 Task<Status> LoadCheck::CheckParts(const std::string& namespace_name, const NamespaceState& state,
@@ -122,10 +127,7 @@ Task<Status> LoadCheck::CheckReceipt(const std::string& namespace_name, const Na
   std::optional<pb::Reply> reply = search.FindOutcome(state);
   for (; !reply; reply = search.FindOutcome(state)) {
     DEED_CO_RETURN_IF_ERROR(co_await receipts_.ReadPendingRuns(search, deadline));
-    if (const Status status = co_await catalog_.ReadMissingBlocks(search.blocks(), deadline);
-        !status.ok()) {
-      co_return status.code() == StatusCode::kMissingObject ? Status() : status;
-    }
+    DEED_CO_RETURN_IF_ERROR(co_await catalog_.ReadMissingBlocks(search.blocks(), deadline));
   }
   const pb::Receipt& expected =
       context_.catalog.GetShard(namespace_name).receipts.at(GetCanonicalId(id));

@@ -141,7 +141,6 @@ class ShardLeader {
   TimePoint adoption_time() const { return adoption_time_; }
   uint64_t adoption_index() const { return adoption_index_; }
   bool is_released() const { return replica_.is_released(); }
-  static bool is_partial() { return false; }               // Until its last callers are removed.
   uint64_t change_count() const { return change_count_; }  // In this term.
   // Returns true if a transaction across shards needs the shard to have a leader.
   bool HasTries() const {

@@ -555,14 +555,12 @@ NodeStatus NodeCore::GetStatus() const {
     status.log_id = session->log().ToString();
     for (const auto& [id, shard] : session->shards()) {
       status.led_namespaces.push_back(FormatShardName(id.namespace_name()));
-      if (!shard->is_partial()) {
-        const PartUsage parts = shard->state().part_table().GetUsage();
-        NamespaceUsage& usage =
-            status.usage_by_namespace[std::string(GetNamespaceOfShard(id.namespace_name()))];
-        usage.part_count += parts.bound_count;
-        usage.dropped_part_count += parts.dropped_count + parts.retained_count;
-        usage.size_bytes += parts.content_bytes;
-      }
+      const PartUsage parts = shard->state().part_table().GetUsage();
+      NamespaceUsage& usage =
+          status.usage_by_namespace[std::string(GetNamespaceOfShard(id.namespace_name()))];
+      usage.part_count += parts.bound_count;
+      usage.dropped_part_count += parts.dropped_count + parts.retained_count;
+      usage.size_bytes += parts.content_bytes;
     }
   }
   return status;
