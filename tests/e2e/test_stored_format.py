@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 import tarfile
 import time
 from pathlib import Path
@@ -20,9 +21,11 @@ from sample_pool import (
     list_namespaces,
     open_zonal_bucket,
 )
+from sample_transitions import NAMESPACE, summarize_parts
 
 ARCHIVES = sorted((Path(__file__).parents[1] / "format").glob("release-*.tar.xz"))
 FORMAT_3_ARCHIVES = ARCHIVES[2:]
+TRANSITION_ARCHIVE = ARCHIVES[0].with_name("transitions-0.4.0.tar.xz")
 # Every kind of docs/format.md except those of the probe and of a pending zonal cleanup.
 FIRST_KINDS = {1, 2, 3, 4, 5, 6, 7, 8, 10, 11}
 FORMAT_3_KINDS = FIRST_KINDS | {14, 50}
@@ -182,3 +185,51 @@ def test_sample_backup_is_updated(archive_path, start_cluster, tmp_path):
     with run_sample_node(tmp_path, environment) as node:
         parts = get_contents(describe_parts(node, ["db.events", "db/größe"]))
     assert parts == {key: part for key, part in expected.items() if key.startswith("db")}
+
+
+def inspect_logs(directory, environment):
+    """Returns the JSON text of the last segment and the last checkpoint of each log."""
+    paths = (
+        max(log.glob(pattern), default=None)
+        for log in (directory / "logs").iterdir()
+        for pattern in ("0*", "checkpoints/*")
+    )
+    keys = (path.relative_to(directory) for path in paths if path)
+    return b"".join(run_deed("inspect", key, env=environment).stdout for key in keys)
+
+
+def rewrite_small_parts(node, expected):
+    """Changes names on both sides of an incomplete split, and updates `expected`."""
+    for prefix in ("00", "10", "19"):
+        name, new_name = f"{prefix}_small_c", f"{prefix}_small_d"
+        node.publish(NAMESPACE, name, {"a": b"second owner"}).expect(412)
+        rename = {"type": "rename", "namespace": NAMESPACE, "name": name, "to_name": new_name}
+        version = node.commit(rename).get_version()
+        assert version not in {part["version"] for part in expected.values()}
+        expected[new_name] = expected.pop(name) | {"version": version}
+        version = node.publish(NAMESPACE, name, {"a": name.encode()}).get_version()
+        expected[name] = expected[new_name] | {"version": version}
+
+
+@pytest.mark.parametrize(
+    ("pool_name", "pattern"),
+    # The second is a map in hexadecimal: previous_shard_count 1, and a last_moved_name of "NN_...".
+    [("continuation", b'"is_continuation": true'), ("incomplete_split", b"180122..3.3.5f")],
+    ids=["continuation", "incomplete_split"],
+)
+def test_transition_of_format_3_is_read_and_written(pool_name, pattern, start_cluster, tmp_path):
+    expected = extract_archive(TRANSITION_ARCHIVE, tmp_path)[pool_name]
+    cluster = start_cluster(1, "--in-memory")
+    copy_objects(cluster, tmp_path / pool_name, "s3://deed/sample/")
+    environment = get_sample_environment(cluster)
+    assert re.search(pattern, inspect_logs(tmp_path / pool_name, environment))
+    assert list_names(environment, NAMESPACE) == sorted(expected)
+
+    with run_sample_node(tmp_path, environment) as node:
+        assert summarize_parts(node) == expected
+        rewrite_small_parts(node, expected)
+        run_deed("gc", "run", "--retention", "0", env=environment)
+        run_deed("fsck", "--verify-data", env=environment)
+    with run_sample_node(tmp_path, environment) as node:
+        assert summarize_parts(node) == expected
+        run_deed("fsck", "--verify-data", env=environment)
