@@ -11,7 +11,12 @@
 namespace deed {
 namespace {
 
-constexpr Duration kWitnessRoundTimeout = 2s;
+// Pings detect a witness that has failed. A slow one must not end the chain, since the fences
+// would slow it further.
+constexpr Duration kWitnessRoundTimeout = 10s;
+// A round of this duration makes IsSlow true for `kSlowWitnessPeriod`.
+constexpr Duration kSlowRoundDuration = 500ms;
+constexpr Duration kSlowWitnessPeriod = 5s;
 constexpr size_t kClaimWitnessCount = 3;
 // After this time, a round also asks the spare witness, so that one slow peer delays no claim.
 constexpr Duration kWitnessHedgeDelay = 3ms;
@@ -20,11 +25,14 @@ constexpr size_t kMaxWitnessedChainCount = 10'000;
 
 }  // namespace
 
-void ClaimWitness::StartChain() {
-  if (GetChainId() == 0 && first_rounds_.size() == 0) {
-    SpawnFuture(first_rounds_, RunRound(kNoDeadline));
+void ClaimWitness::MaintainChain() {
+  if ((GetChainId() == 0 || round_start_time_ < runtime_.GetTime() - kSlowRoundDuration) &&
+      background_rounds_.size() == 0) {
+    SpawnFuture(background_rounds_, RunRound(kNoDeadline));
   }
 }
+
+bool ClaimWitness::IsSlow() const { return runtime_.GetTime() < slow_end_time_; }
 
 // A snapshot of a machine restores all its processes, so a peer on another host is preferred.
 std::vector<std::string> ClaimWitness::SelectWitnesses() {
@@ -53,6 +61,7 @@ Task<Status> ClaimWitness::SendRound() {
     co_return Status();
   }
   runtime_.Count<"node.witness_rounds">();
+  round_start_time_ = runtime_.GetTime();
   const size_t majority = witness_addresses_.size() / 2 + 1;
   std::set<std::string> counting_addresses;
   size_t failure_count = 0;
@@ -81,7 +90,14 @@ Task<Status> ClaimWitness::SendRound() {
       calls.Spawn(call(witness_addresses_[index]));
     }
   }
+  // A first round also verifies its peers, which takes store requests.
+  if (!co_await replied.WaitUntil(is_decided, round_start_time_ + kSlowRoundDuration) &&
+      !is_first_round) {
+    runtime_.Count<"node.slow_witness_rounds">();
+    slow_end_time_ = kNoDeadline;
+  }
   co_await replied.WaitUntil(is_decided);
+  slow_end_time_ = std::min(slow_end_time_, runtime_.GetTime() + kSlowWitnessPeriod);
   std::ranges::partition(witness_addresses_, [&](const std::string& address) {
     return counting_addresses.contains(address);
   });

@@ -23,8 +23,12 @@ class ClaimWitness {
   // changes the id of the chain. Fails only at `deadline`.
   Task<Status> RunRound(TimePoint deadline) { return rounds_.Run(deadline); }
 
-  // Starts a chain in the background, unless there is one.
-  void StartChain();
+  // Starts a round in the background if there is no chain, or no recent round for IsSlow.
+  void MaintainChain();
+
+  // Returns true if a recent round was slow. Rounds and leaders are then likely to fail, and each
+  // failure costs a request to every shard for each id of a lease (S110).
+  bool IsSlow() const;
 
   // Returns 0 without a chain.
   uint64_t GetChainId() const {
@@ -46,9 +50,11 @@ class ClaimWitness {
   const MemberTable& members_;
   std::vector<std::string> witness_addresses_;  // Those that counted the last round come first.
   pb::Request::WitnessRound next_round_;
+  TimePoint round_start_time_ = TimePoint::min();  // Of the latest round.
+  TimePoint slow_end_time_ = TimePoint::min();
   std::map<uint64_t, uint64_t> round_counts_;  // Of the chains of other nodes, by id.
   Coalescer rounds_{runtime_, [this] { return SendRound(); }};
-  TaskScope first_rounds_{runtime_};
+  TaskScope background_rounds_{runtime_};
 };
 
 }  // namespace deed

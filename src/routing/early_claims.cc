@@ -60,11 +60,12 @@ bool TryGrantEarly(ClaimWitness& witness, LogSession& session, ShardLeader& shar
   if (!IsGrantedHomeClaim(operation, reply) || !IsLeasedId(shard.control(), id)) {
     return false;
   }
-  witness.StartChain();
+  witness.MaintainChain();
   lease.SetChain(witness.GetChainId());
   const uint64_t effective_position = session.writer().effective_position();
   if (const std::optional<uint64_t> end_time_ms =
-          lease.RecordClaim(session.retention().CreateTimestampMs(), effective_position)) {
+          lease.RecordClaim(session.retention().CreateTimestampMs(), effective_position);
+      end_time_ms && !witness.IsSlow()) {
     Change renewal = ClaimLease::CreateChange(shard.state(), shard.CreateChange(), *end_time_ms);
     lease.RecordRenewal(*end_time_ms, session.Append({.changes = {std::move(renewal)}}));
   }

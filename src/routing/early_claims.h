@@ -22,7 +22,8 @@ Task<Status> WitnessClaim(ClaimWitness& witness, ShardLeaderPointer shard,
 Task<> CloseClaimLease(ClaimWitness& witness, ShardLeaderPointer shard, TimePoint deadline);
 
 // Returns true if `reply` grants a claim in its home namespace, and may be sent without a proof.
-// Renews the lease for later claims, and so requires that `session` can append to `shard`.
+// Renews the lease for later claims unless `witness` is slow, and so requires that `session` can
+// append to `shard`.
 bool TryGrantEarly(ClaimWitness& witness, LogSession& session, ShardLeader& shard,
                    const pb::Operation& operation, const pb::Reply& reply);
 

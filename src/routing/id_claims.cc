@@ -144,21 +144,30 @@ Task<Status> IdClaims::SendClaim(const std::string& namespace_name, TimePoint de
 Task<Status> IdClaims::SendFence(const std::string& namespace_name, TimePoint deadline) {
   runtime_.Count<"node.id_fences">();
   const Key key = GetKey(namespace_name);
-  std::vector<pb::Request> claims;
+  std::vector<uint32_t> numbers;
   for (const uint32_t number : GetShardNumbers(maps_.Get(namespace_name), key.second)) {
-    if (number != GetClaimShard(namespace_name) && !IsHomeShard(namespace_name, number)) {
-      claims.push_back(CreateClaim(namespace_name, number));
+    if (number != GetClaimShard(namespace_name) && !IsHomeShard(namespace_name, number) &&
+        (fences_ == nullptr || !fences_->HasClaim(operation_, namespace_name, number))) {
+      numbers.push_back(number);
     }
   }
+  runtime_.Count<"node.fence_claims">(numbers.size());
   size_t granted_count = 0;
   const auto send = [&](size_t index) -> Task<Status> {
-    DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await sender_.SendAbort(claims[index], deadline));
+    pb::Request claim = CreateClaim(namespace_name, numbers[index]);
+    claim.set_generation(key.second);
+    DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await sender_.SendAbort(claim, deadline));
     reply.set_may_have_lost_claim(true);
-    granted_count += CheckGranted(namespace_name, std::move(reply)) ? 1 : 0;
+    if (CheckGranted(namespace_name, std::move(reply))) {
+      ++granted_count;
+      if (fences_ != nullptr) {
+        fences_->RecordClaim(operation_, namespace_name, numbers[index]);
+      }
+    }
     co_return Status();
   };
-  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, claims.size(), claims.size(), send));
-  if (granted_count == claims.size()) {
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, numbers.size(), numbers.size(), send));
+  if (granted_count == numbers.size()) {
     stages_[key] = Stage::kFenced;
   }
   co_return Status();

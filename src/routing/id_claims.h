@@ -8,6 +8,7 @@
 #include <string>
 #include <utility>
 
+#include "routing/fence_cache.h"
 #include "routing/operation_sender.h"
 #include "routing/sharded_reader.h"
 
@@ -21,6 +22,7 @@ class IdClaims {
     const ShardMapCache& maps;
     OperationSender& sender;
     ShardedReader& reader;
+    FenceCache* fences = nullptr;  // Without it, a retry repeats the whole fence.
   };
 
   // The reply of a shard in which the id is aborted, is used otherwise, or is below the horizon.
@@ -36,6 +38,7 @@ class IdClaims {
         maps_(dependencies.maps),
         sender_(dependencies.sender),
         reader_(dependencies.reader),
+        fences_(dependencies.fences),
         home_(home),
         operation_(operation),
         namespace_names_(std::move(namespace_names)) {}
@@ -79,6 +82,7 @@ class IdClaims {
   const ShardMapCache& maps_;
   OperationSender& sender_;
   ShardedReader& reader_;
+  FenceCache* fences_;
   const std::string& home_;
   const pb::Operation& operation_;
   const std::set<std::string> namespace_names_;

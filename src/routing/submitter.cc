@@ -145,7 +145,7 @@ Task<Result<pb::Reply>> Submitter::Execute(Call& call) {
   if (call.has_blobs) {
     submitted_uploads_.RecordSubmission(call.uploads, CreateOperationKey(call.home, operation));
   }
-  IdClaims claims({runtime_, maps_, sender_, reader_}, call.home, operation,
+  IdClaims claims({runtime_, maps_, sender_, reader_, &fences_}, call.home, operation,
                   GetMutatedNamespaces(operation));
   const auto run_try = [&] { return RunTry(call, claims); };
   DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,

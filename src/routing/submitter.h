@@ -66,6 +66,7 @@ class Submitter {
   ShardedReader& reader_;
   OperationSender& sender_;
   SubmittedUploads submitted_uploads_;
+  FenceCache fences_;
   // Replaces a clock that is behind a horizon that a leader has reported (S14).
   std::atomic<uint64_t> min_timestamp_ms_ = 0;
 };

@@ -370,6 +370,50 @@ TEST_F(IdClaimTest, AClaimDoesNotCountInANewGeneration) {
   EXPECT_FALSE(claims.AreComplete());
 }
 
+TEST_F(IdClaimTest, ARetryDoesNotRepeatTheClaimsOfAFence) {
+  Split("t");
+  ASSERT_THAT(Publish(GetNode(), "t", "part"), IsCommitted());
+  sim::SimNode& node = GetNode();
+  NodeComponents& components = node.core().components();
+  EncodedTransaction encoded = *EncodeTransaction({Remove{"t", "part"}});
+  encoded.operation.set_operation_id(std::string(ViewBytes(CreateId().bytes)));
+  FenceCache fences;
+  const auto run_fence = [&] {
+    IdClaims claims({node.runtime(), components.shard_maps, components.sender,
+                     components.sharded_reader, &fences},
+                    encoded.home, encoded.operation, {"t"});
+    claims.RequireHomeFence();
+    return node.Run(claims.Acquire(node.runtime().GetTime() + 10s))->has_value();
+  };
+  EXPECT_FALSE(run_fence());
+  const uint64_t claim_count = cluster_.GetCounters()["node.fence_claims"];
+  EXPECT_GT(claim_count, 0);
+  EXPECT_FALSE(run_fence());
+  EXPECT_EQ(cluster_.GetCounters()["node.fence_claims"], claim_count);
+
+  encoded.operation.set_mutation_digest(encoded.operation.mutation_digest() + 2);
+  EXPECT_TRUE(run_fence()) << "another use of the id must be denied";
+  EXPECT_GT(cluster_.GetCounters()["node.fence_claims"], claim_count);
+}
+
+TEST_F(IdClaimTest, ASlowNetworkEndsTheLeasesWithoutAFence) {
+  Split("t");
+  // The timeouts of the pings follow a gradual rise.
+  for (const Duration latency : {50ms, 70ms, 120ms, 200ms, 300ms}) {
+    cluster_.network().SetOptions({.min_latency = latency, .max_latency = latency});
+    MeasurePublishes(/*has_plain_ids=*/true);
+  }
+  const uint64_t early_claim_count = cluster_.GetCounters()["node.early_claims"];
+  MeasurePublishes(/*has_plain_ids=*/true);
+  EXPECT_EQ(cluster_.GetCounters()["node.early_claims"], early_claim_count);
+
+  cluster_.network().SetOptions({});
+  cluster_.scheduler().RunFor(6s);
+  MeasurePublishes(/*has_plain_ids=*/true);
+  EXPECT_GT(cluster_.GetCounters()["node.early_claims"], early_claim_count);
+  EXPECT_EQ(cluster_.GetCounters()["node.id_fences"], 0);
+}
+
 TEST_F(IdClaimTest, AHandoverCausesNoFence) {
   Split("t");
   MeasurePublishes(/*has_plain_ids=*/true);
