@@ -17,11 +17,34 @@ their checks. A hedge is just a second round, since `SlotTracker` combines the r
 | 3 | 29.7 / 89 | 79.0 / 144 | 2,215 | 1.32 | 1,646 |
 
 The target of 30 / 70 is missed. Without merges and races, two rounds give 30.3 / 70.1, so the p99 is probably the wait for an unproven write of the same name.
-Three rounds exceed the limit on `dollars_with_transfer`. The second round buys 5.7 ms for 15% more cost and 6% more CPU time; `kHedgedRoundCount` 1 gives that back.
+Three rounds exceed the limit on `dollars_with_transfer`. The second round buys 5.7 ms for 15% more cost and 6% more CPU time. It was [removed later](#sharing-rounds-again).
 A zonal log does not hedge: its median fell only from 26 to 23 ms, for twice the GETs in the standard bucket.
 
 With this change, seed 1 of the `zonal` scenario missed its targets, because leaders still moved after the warm-up. The code before it missed them in five of seeds 1 to 9.
 The new code missed them in two, and cost the permitted $1.40 in two more.
+
+## Sharing rounds again
+
+The hedged proofs doubled the GETs of [a fleet that lacked CPU time](fleet-after-packs.md), and a GET costs a node about 100 us. A round needs the head and three slots,
+so only fewer rounds save requests. A busy log sends a round for each segment anyway, about every 25 ms, and that round proves the waiting reads for free.
+So the hedge is gone, and a read waits for the segment's round if the writer expects it within a *sharing delay*. Otherwise it starts a round at once.
+These are single runs of `deed-load-sim healthy` with seed 1. The delay is a fraction of the median GET.
+
+| Rounds per proof | Sharing delay | Resolve p50 / p99 | GET/s | $ per million parts | CPU per part, us |
+|---|---|---|---|---|---|
+| 2 | 0 | 32.2 / 90 | 1,769 | 1.17 | 1,553 |
+| 2 | 0.5 | 37.4 / 97 | 1,524 | 1.09 | 1,507 |
+| 1 | 0 | 37.2 / 93 | 1,311 | 1.02 | 1,469 |
+| 1 | 0.25 | 39.8 / 92 | 1,223 | 1.00 | 1,449 |
+| **1** | **0.33** | 40.2 / 95 | 1,179 | 0.98 | 1,441 |
+| 1 | 0.5 | 42.8 / 100 | 1,114 | 0.96 | 1,427 |
+| 1 | 0.5, and no burst | 44.8 / 97 | 1,042 | 0.93 | 1,416 |
+| 1 | 0.75 | 46.6 / 99 | 1,013 | 0.93 | 1,408 |
+| 1 | 1.1 | 53.1 / 100 | 850 | 0.87 | 1,375 |
+
+The last row is about the rule of 0.4.0. The curve has no knee: below 37 ms a millisecond costs 90 GET/s, and above it 29. A third removes 62% of the added GETs, and keeps 65% of
+the gain in the median. Seeds 2 and 3 gave 39.1 / 95 and 40.2 / 91 ms, at 1,188 and 1,192 GET/s. No setting reaches 30 / 70 ms.
+While the node's CPU is scarce, the delay is a whole write latency, so a busy log then sends no round for reads alone.
 
 ## Reads with `min_revision`
 

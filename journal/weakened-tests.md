@@ -190,3 +190,4 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `property_test` draws the mutation types below `CONDITIONAL_DROP` | Equal | These are the same types as before the new ones were added. |
 | `StandingTransitDelayHalvesTheCredits` and `NetworkDelayTest.RisesOnlyWithSeveralSlowPeersAndFades` are deleted | Their mechanisms are deleted | See [flow-control.md](flow-control.md). |
 | `RepeatBudgetTest` and `RetryBudgetTest` are now `LinkMonitorTest` and `RedundancyBudgetTest` | Equal | They apply the same limits to the classes that replace those budgets. |
+| `HedgedProofCombinesTheRepliesOfItsRounds` is now `ProofCombinesTheRepliesOfLaterRounds` | Equal, not reviewed yet | Proofs are no longer hedged, so a second read starts the second round. The assertions are the same. |

@@ -13,10 +13,10 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxRoundsInFlight = 32;
-// A proof waits for the slowest of up to four objects, so it sends this many rounds at once.
-// journal/read-proofs.md has the latency and the cost of one, two and three.
-constexpr int kHedgedRoundCount = 2;
-constexpr int kMaxReadRoundBurst = 4 * kHedgedRoundCount;
+constexpr int kMaxReadRoundBurst = 8;
+// A round costs up to four requests, so a read waits for that of a segment if it is due within this
+// fraction of a round trip. journal/read-proofs.md has the latency and the cost of other values.
+constexpr int kSharingDelayDivisor = 3;
 // Segments that arrive within this fraction of their round trip share a round. So do reads, once
 // they have used up their burst.
 constexpr int kSpacingDivisor = 4;
@@ -52,7 +52,10 @@ HeadMonitor::HeadMonitor(PoolAccess& pool, LogWriter& writer, const LogOptions& 
 
 Task<Status> HeadMonitor::ProveOpen(TimePoint deadline) {
   const StageTimer<"log.read_proof"> timer(pool_.runtime);
-  const SlotTracker::RoundNumber round = writer_.slots().RequireReadProof(GetRoundsPerProof());
+  if (!writer_.slots().HasNewRead()) {
+    oldest_read_time_ = pool_.runtime.GetTime();
+  }
+  const SlotTracker::RoundNumber round = writer_.slots().RequireReadProof();
   const auto is_proven = [&] { return writer_.slots().proven_read_round() >= round; };
   writer_.round_needed().NotifyAll();
   co_await writer_.advanced().WaitUntil([&] { return is_proven() || writer_.is_ended(); },
@@ -117,15 +120,27 @@ bool HeadMonitor::IsWriterBusy() const {
          writer_.slots().HasWaiters();
 }
 
-// The slots of a zonal log answer long before its head, so its proof is as fast as one read.
-int HeadMonitor::GetRoundsPerProof() const {
-  const bool hedges = writer_.zonal() == nullptr && !pool_.controller->reads().IsLimited() &&
-                      !pool_.cpu_load->IsScarce(pool_.runtime.GetTime());
-  return hedges ? kHedgedRoundCount : 1;
+Duration HeadMonitor::GetReadRoundInterval() const {
+  return pool_.control_reads.latency.median() / kSpacingDivisor;
 }
 
-Duration HeadMonitor::GetReadRoundInterval() const {
-  return pool_.control_reads.latency.median() / kSpacingDivisor / GetRoundsPerProof();
+TimePoint HeadMonitor::GetMinSegmentRoundTime() const {
+  return last_segment_round_time_ + pool_.control_writes.latency.median() / kSpacingDivisor;
+}
+
+// The round that checks a segment also proves the reads that wait, at no further cost. A zonal log
+// has no such rounds.
+TimePoint HeadMonitor::GetReadRoundTime() const {
+  const TimePoint time =
+      read_round_refill_time_ - (kMaxReadRoundBurst - 1) * GetReadRoundInterval();
+  const TimePoint sharing_deadline =
+      oldest_read_time_ + (pool_.cpu_load->IsScarce(oldest_read_time_)
+                               ? pool_.control_writes.latency.median()
+                               : pool_.control_reads.latency.median() / kSharingDelayDivisor);
+  const bool shares_round =
+      writer_.zonal() == nullptr && GetMinSegmentRoundTime() < sharing_deadline &&
+      (writer_.slots().HasNewSegment() || writer_.GetNextSendTime() < sharing_deadline);
+  return shares_round ? std::max(time, sharing_deadline) : time;
 }
 
 TimePoint HeadMonitor::GetNextRoundTime() const {
@@ -133,12 +148,10 @@ TimePoint HeadMonitor::GetNextRoundTime() const {
   TimePoint time = last_read_time_ + (IsWriterBusy() ? options_.busy_head_poll_interval
                                                      : options_.idle_head_poll_interval);
   if (writer_.zonal() != nullptr ? slots.HasUnconfirmedSegment() : slots.HasNewSegment()) {
-    time = std::min(
-        time, last_segment_round_time_ + pool_.control_writes.latency.median() / kSpacingDivisor);
+    time = std::min(time, GetMinSegmentRoundTime());
   }
   if (slots.HasNewRead() && !pool_.controller->reads().IsLimited()) {
-    time =
-        std::min(time, read_round_refill_time_ - (kMaxReadRoundBurst - 1) * GetReadRoundInterval());
+    time = std::min(time, GetReadRoundTime());
   }
   return time;
 }

@@ -64,8 +64,9 @@ class HeadMonitor {
   bool IsLongUploadAdvancing() const;
   Task<> ReportUploadProgress();
   bool IsWriterBusy() const;
-  int GetRoundsPerProof() const;
   Duration GetReadRoundInterval() const;
+  TimePoint GetMinSegmentRoundTime() const;
+  TimePoint GetReadRoundTime() const;
   TimePoint GetNextRoundTime() const;
   Task<> RunRound(SlotTracker::Round round, Permit permit);
   Task<Status> ReadHead(std::optional<Permit> permit);
@@ -94,6 +95,7 @@ class HeadMonitor {
   // A token bucket: each round for reads adds GetReadRoundInterval, and the bucket is full again at
   // this time.
   TimePoint read_round_refill_time_ = last_read_time_;
+  TimePoint oldest_read_time_;  // Of the reads that lack a round.
   TimePoint last_sample_time_ = last_read_time_;
   uint64_t last_sampled_sequence_ = 0;
   // The greatest values that this process has tried to write to the head.

@@ -111,6 +111,8 @@ class LogWriter {
   bool IsOverloaded() const { return unproven_bytes_ > options_.max_unproven_bytes; }
   bool IsCheckpointDue() const;
   TimePoint last_send_time() const { return last_send_time_; }
+  // Returns the time of the next segment, unless further records advance it.
+  TimePoint GetNextSendTime() const;
 
   // Returns the time for which the oldest unproven segment has been in flight.
   Duration GetStallDuration() const;
@@ -155,7 +157,6 @@ class LogWriter {
   void RecordProof(uint64_t sequence);
   void NotifyWaiters(uint64_t max_position);
   bool IsOpenBatchEmpty() const;
-  TimePoint GetNextSendTime() const;
   TimePoint GetEmptySegmentTime() const;
   TimePoint GetNextZonalSendTime() const;
   Task<> RunFlusher();

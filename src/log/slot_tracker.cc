@@ -47,9 +47,8 @@ void SlotTracker::RecordProvenCopy(uint64_t sequence) {
   }
 }
 
-SlotTracker::RoundNumber SlotTracker::RequireReadProof(int round_count) {
-  DEED_CHECK(round_count > 0);
-  unsent_read_round_count_ = round_count;
+SlotTracker::RoundNumber SlotTracker::RequireReadProof() {
+  has_new_read_ = true;
   return required_read_round_ = sent_round_ + 1;
 }
 
@@ -65,7 +64,7 @@ SlotTracker::Round SlotTracker::StartRound(bool serves_reads) {
   if (has_read && (HasNewRead() || end_round_ == 0)) {
     AddEndReads(round);
   }
-  unsent_read_round_count_ -= serves_reads && HasNewRead() ? 1 : 0;
+  has_new_read_ = has_new_read_ && !serves_reads;
   round_position_ = closed_position_;
   return round;
 }
@@ -117,7 +116,7 @@ void SlotTracker::EndRound(const Round& round, bool has_failed) {
   if (round.number == end_round_) {
     end_round_ = 0;
     if (HasUnsettledRead() && !has_failed) {  // The writes have overtaken its reads.
-      unsent_read_round_count_ = std::max(unsent_read_round_count_, 1);
+      has_new_read_ = true;
     }
   }
 }

@@ -39,9 +39,8 @@ class SlotTracker {
   void RecordProvenCopy(uint64_t sequence);
 
   // Returns the round that a read which arrives now needs `proven_read_round` to reach. The
-  // next `round_count` rounds look for the end of the log, and the fastest reply for each object
-  // counts.
-  RoundNumber RequireReadProof(int round_count = 1);
+  // fastest reply for each object counts, in that round or a later one.
+  RoundNumber RequireReadProof();
 
   // Without `serves_reads`, the round omits the slots that only read proofs need.
   Round StartRound(bool serves_reads = true);
@@ -56,7 +55,7 @@ class SlotTracker {
   // Each returns true if the next round would help segments or reads that lack a round.
   bool HasNewSegment() const;
   bool HasUnconfirmedSegment() const;  // It counts only segments that are durable.
-  bool HasNewRead() const { return unsent_read_round_count_ > 0; }
+  bool HasNewRead() const { return has_new_read_; }
   bool HasWaiters() const;
 
   // Both require a slot from the proven position on; GetRepeatDistance allows the open one.
@@ -122,7 +121,7 @@ class SlotTracker {
   RoundNumber open_round_ = 0;
   TimePoint open_send_time_ = TimePoint::min();
 
-  int unsent_read_round_count_ = 0;
+  bool has_new_read_ = false;
   RoundNumber required_read_round_ = 0;
   RoundNumber end_round_ = 0;  // The last round that looks for the end of the log, until it ends.
   RoundNumber settled_read_round_ = 0;

@@ -35,9 +35,10 @@ class SlotTrackerTest : public testing::Test {
   SlotTracker tracker_{/*min_deletion_delay=*/1s};
 };
 
-TEST_F(SlotTrackerTest, HedgedProofCombinesTheRepliesOfItsRounds) {
-  const SlotTracker::RoundNumber required_round = tracker_.RequireReadProof(/*round_count=*/2);
+TEST_F(SlotTrackerTest, ProofCombinesTheRepliesOfLaterRounds) {
+  const SlotTracker::RoundNumber required_round = tracker_.RequireReadProof();
   const SlotTracker::Round first = tracker_.StartRound();
+  tracker_.RequireReadProof();
   ASSERT_TRUE(tracker_.HasNewRead());
   const SlotTracker::Round second = StartRoundWithOpenHead();
   EXPECT_FALSE(tracker_.HasNewRead());
