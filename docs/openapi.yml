@@ -961,6 +961,7 @@ components:
         overwrite: {type: boolean}
         attributes: {$ref: '#/components/schemas/Attributes'}
         ttl_ms: {type: integer, format: int64}
+        sequence: {type: integer, format: int64}
     RemoveMutation:
       type: object
       required: [type, namespace, name]
@@ -1007,6 +1008,7 @@ components:
         to_namespace: {type: string}
         if_version: {type: string}
         upload_id: {type: string}
+        sequence: {type: integer, format: int64}
         remove_paths:
           type: array
           items: {type: string}

@@ -19,7 +19,7 @@ The two middle rows are reasoned, not measured. The costs: one leader serves a w
 Three features use the same mechanisms:
 
 - A deletion is a version of the properties (S144), so refusing a late insert needs no further lock.
-- A sequence is the version's index (S142), so it needs no counter and no stored field. Therefore a copy of a part gets a new one; see [the open bugs](bugs/properties-of-a-restored-state.md).
+- A sequence is the version's index (S142), so it needs no counter. Only [a copy](bugs/copy_loses_sequences.md) stores it in a field.
 - An expiry is a record that respects locks (S143), so no read or condition depends on a clock.
 
 ## Measurements

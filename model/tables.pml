@@ -119,10 +119,11 @@ active proctype list_namespaces() {
 /*
  * After a shard has bound a part, it binds none of that key with a lower sequence (S142).
  *
- * Bounds: 1 shard key; 3 transactions across shards, which may abort; 2 inserts in one record.
+ * Bounds: 1 shard key; 3 transactions across shards, which may abort; 2 inserts in one record;
+ * 1 copy into the empty table, which keeps sequence 2 (S151).
  */
 byte last_index, last_bound_index;
-byte reserved_indexes; /* A bit set. */
+short reserved_indexes; /* A bit set. */
 
 inline bind_part(sequence) {
     assert(sequence > last_bound_index);
@@ -134,6 +135,18 @@ inline bind_part(sequence) {
 #else
 #define HAS_EARLIER_INTENT ((reserved_indexes & ((1 << index) - 1)) != 0)
 #endif
+
+active proctype copy_part() {
+    d_step {
+        last_index == 0;
+        bind_part(2);
+#ifdef MUTANT_SEQUENCE_COPY_DOES_NOT_RAISE_INDEX
+        last_index++
+#else
+        last_index = 3
+#endif
+    }
+}
 
 active [3] proctype bind_across_shards() {
     byte index;

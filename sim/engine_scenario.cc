@@ -217,10 +217,39 @@ class EngineScenario {
         return;
       }
       oracle_.CheckParts(start, page->parts);
+      if (is_last) {
+        CheckSnapshot(node, page->parts);
+      }
       for (const PartInfo& part : page->parts) {
         reporter_.Check(!is_last || part.ttl_ms == 0, "S143: {} has not expired", part.name);
       }
       cluster_.scheduler().RunFor(is_last ? 0s : 15s);
+    }
+  }
+
+  // The first copy has the shards of the table as its source, and the second one that copy.
+  void CheckSnapshot(SimNode& node, const std::vector<PartInfo>& parts) {
+    const bool is_deleted = !oracle_.states().back().properties;
+    for (const Snapshot& snapshot : {Snapshot{kEngineTable, "copy"}, Snapshot{"copy", "copy2"}}) {
+      const Put put{
+          .namespace_name = snapshot.to_namespace, .name = snapshot.to_namespace, .is_empty = true};
+      const Result<Outcome> outcome = node.Run(node.core().Commit({{snapshot, put}, {}, 60s}));
+      if (!reporter_.Check(
+              outcome.ok() &&
+                  outcome->kind == (is_deleted ? OutcomeKind::kRefused : OutcomeKind::kCommitted),
+              "S144: the snapshot of {} has the wrong outcome", snapshot.namespace_name) ||
+          is_deleted) {
+        return;
+      }
+      const Result<PartPage> copy = node.Run(node.core().ListParts(
+          snapshot.to_namespace, {.prefix = "k", .limit = 10'000}, kNoDeadline));
+      reporter_.Check(copy.ok() && std::ranges::equal(parts, copy->parts, {}, &PartInfo::sequence,
+                                                      &PartInfo::sequence),
+                      "S151: {} has other sequences than its source", snapshot.to_namespace);
+      for (const PartInfo& part : parts) {
+        reporter_.Check(part.sequence < outcome->parts.at(0).sequence,
+                        "S151: a later part of {} precedes {}", snapshot.to_namespace, part.name);
+      }
     }
   }
 

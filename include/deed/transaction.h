@@ -33,6 +33,9 @@ struct Put {
   // If positive, a server removes the part after this time, at most kMaxTtlMs. To renew it, put it
   // again with `if_version`. A copy of the part has the same TTL, from its own commit.
   std::chrono::milliseconds ttl = {};
+  // For the copy of a table. If positive, it is the part's PartInfo::sequence, and its shard
+  // assigns only higher ones afterwards. Nothing checks that it is unique.
+  uint64_t sequence = 0;
 };
 
 struct Remove {
@@ -79,6 +82,7 @@ struct Clone {
   std::optional<std::string> version = {};
   bool ignore_missing = false;   // A missing source causes no refusal, and binds no name.
   bool ignore_existing = false;  // See Put::ignore_existing.
+  uint64_t sequence = 0;         // See Put::sequence.
 };
 
 // Replaces the sources with one part, and copies no bytes. Files with equal paths are joined in the
@@ -108,8 +112,9 @@ struct Drop {
   std::string if_owner_prefix = {};
 };
 
-// Clones every part of a namespace, as of one instant, into the empty `to_namespace`. It is
-// refused with kNotFound if the source has never had a part, nor been the target of a snapshot.
+// Clones every part of a namespace, as of one instant, into the empty `to_namespace`. The parts
+// keep their sequences. It is refused with kNotFound if the source is deleted, or has never had a
+// part nor been the target of a snapshot.
 struct Snapshot {
   std::string namespace_name;
   std::string to_namespace;

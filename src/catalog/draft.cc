@@ -39,7 +39,10 @@ pb::Version Draft::Bind(PartFields fields) {
   is_changed_ = true;
   fields.term = view_.term;
   fields.term_nonce = static_cast<uint32_t>(view_.log.value);
-  last_index_ = AdvanceIndex(view_.shard_number, std::max(last_index_, view_.reserved_index));
+  // S151: the parts that are bound after a copy get higher sequences than it has kept.
+  const uint64_t kept_sequence = view_.has_provisional_indexes ? 0 : fields.sequence;
+  last_index_ = AdvanceIndex(view_.shard_number,
+                             std::max({last_index_, view_.reserved_index, kept_sequence}));
   fields.index = last_index_;
   fields.bound_index = 0;
   Entry& entry = GetEntry(fields.name);

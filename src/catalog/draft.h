@@ -26,6 +26,7 @@ struct NamespaceView {
   bool violates_drop_fence = false;  // That of the operation (S101).
   std::shared_ptr<const pb::Properties> properties = nullptr;
   bool is_split = false;
+  bool has_provisional_indexes = false;  // Each shard chooses the final ones in its intent.
 };
 
 // A namespace with the mutations of one transaction laid over it.

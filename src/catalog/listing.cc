@@ -35,6 +35,7 @@ void CopyWithoutLocations(const PartFields& part, bool includes_attributes, pb::
   copy.set_operation_id(std::string(part.operation_id));
   copy.set_commit_time_ms(part.commit_time_ms);
   copy.set_ttl_ms(part.ttl_ms);
+  copy.set_sequence(part.sequence);
   copy.mutable_content()->set_manifest_id(std::string(part.content.manifest_id));
   copy.mutable_content()->set_size(part.content.size);
 }

@@ -79,6 +79,7 @@ std::optional<pb::Receipt> FindLiveParts(const NamespaceState& state,
       pb::Receipt::BoundName& bound = *receipt.add_bound_names();
       bound.set_name(std::string(part->name()));
       *bound.mutable_version() = part->version();
+      bound.set_sequence(part->GetFields().sequence);
     }
   }
   return receipt.bound_names().empty() ? std::nullopt : std::optional(std::move(receipt));

@@ -331,9 +331,11 @@ class Planner {
     }
     const auto copied = input_.copied_parts.find(index);
     const bool is_local = copied == input_.copied_parts.end();
-    if (is_local ? !drafts_.at(source).IsWritten() : input_.unwritten_sources.contains(source)) {
-      return Refusal{pb::Receipt::NOT_FOUND,
-                     fmt::format("namespace {} was never written", QuoteText(source))};
+    if (is_local ? !drafts_.at(source).IsWritten() || drafts_.at(source).properties().is_deleted()
+                 : input_.absent_sources.contains(source)) {
+      return Refusal{
+          pb::Receipt::NOT_FOUND,
+          fmt::format("namespace {} was never written, or is deleted", QuoteText(source))};
     }
     if (!is_local) {
       return CopyParts(copied->second, target);
@@ -360,7 +362,9 @@ class Planner {
       }
       const PartPointer source =
           local_snapshot == nullptr ? *part : PrepareForCopy(*local_snapshot, *part);
-      Bind(target, GetFieldsForCopy(*source, span_buffer_, /*is_snapshot=*/true));
+      PartFields fields = GetFieldsForCopy(*source, span_buffer_, /*is_snapshot=*/true);
+      fields.sequence = fields.GetSequence();
+      Bind(target, fields);
     }
     target.MarkWritten();  // The snapshot of an empty table can be restored.
     has_snapshot_ = true;
@@ -382,18 +386,20 @@ class Planner {
     const PartFields fields{.name = mutation.target_name(),
                             .content = content,
                             .attributes = attributes,
-                            .ttl_ms = ttl_ms};
+                            .ttl_ms = ttl_ms,
+                            .sequence = mutation.sequence()};
     AddBoundName(mutation.target_namespace(), mutation.target_name(),
-                 Bind(drafts_.at(mutation.target_namespace()), fields));
+                 Bind(drafts_.at(mutation.target_namespace()), fields), fields.sequence);
   }
 
-  void AddBoundName(const std::string& namespace_name, const std::string& name,
-                    pb::Version version) {
+  void AddBoundName(const std::string& namespace_name, const std::string& name, pb::Version version,
+                    uint64_t sequence = 0) {
     pb::Receipt::BoundName& bound = *receipt_.add_bound_names();
     if (namespace_name != input_.home) {
       bound.set_namespace_name(namespace_name);
     }
     bound.set_name(name);
+    bound.set_sequence(sequence);
     *bound.mutable_version() = std::move(version);
   }
 

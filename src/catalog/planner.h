@@ -22,8 +22,8 @@ struct PlannerInput {
   std::map<std::string, NamespaceView> namespaces;
   // By mutation index: the source parts of a copy whose source has another leader.
   std::map<int, std::vector<PartPointer>> copied_parts;
-  // The sources of the snapshots in `copied_parts` that were never written.
-  std::set<std::string> unwritten_sources;
+  // The sources of the snapshots in `copied_parts` that were never written, or are deleted.
+  std::set<std::string> absent_sources;
   uint64_t time_ms = 0;
   int max_parts_per_change = 0;
   std::optional<uint64_t> prior_index = {};  // For the receipt.

@@ -20,6 +20,11 @@ inline std::string FormatVersion(const pb::Version& version) {
              : fmt::format("{}-{}-{:08x}", version.term(), version.index(), version.term_nonce());
 }
 
+// `message` is a pb::Part or a pb::Receipt::BoundName.
+inline uint64_t GetSequence(const auto& message) {
+  return message.sequence() == 0 ? message.version().index() : message.sequence();
+}
+
 inline std::optional<uint64_t> ParseVersionIndex(std::string_view text) {
   const size_t separator = text.find('-');
   const std::string_view suffix = text.substr(separator + 1);

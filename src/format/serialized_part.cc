@@ -119,6 +119,7 @@ PartFields SerializedPart::GetFields() const {
   fields.content = ReadContent(reader.ReadBytes(pb::Part::kContentFieldNumber));
   fields.attributes = reader.ReadRepeated(pb::Part::kAttributesFieldNumber);
   fields.ttl_ms = reader.ReadInteger(pb::Part::kTtlMsFieldNumber);
+  fields.sequence = reader.ReadInteger(pb::Part::kSequenceFieldNumber);
   return fields;
 }
 
@@ -148,6 +149,7 @@ PartPointer SerializePart(const PartFields& fields) {
   const std::string head = EncodeHead(fields);
   std::string tail;
   AppendInteger(pb::Part::kTtlMsFieldNumber, fields.ttl_ms, tail);
+  AppendInteger(pb::Part::kSequenceFieldNumber, fields.sequence, tail);
   const ContentFields& content = fields.content;
   SerializedPart* serialized =
       SerializedPart::Allocate(head.size() + content.files.size() + content.spans.size() +

@@ -39,6 +39,7 @@ struct PartFields {
   uint64_t GetBoundIndex() const { return bound_index == 0 ? index : bound_index; }
   // Returns UINT64_MAX for a part without a TTL.
   uint64_t GetExpiryTimeMs() const { return ttl_ms == 0 ? UINT64_MAX : commit_time_ms + ttl_ms; }
+  uint64_t GetSequence() const { return sequence == 0 ? index : sequence; }
 
   std::string_view name;
   uint64_t term = 0;
@@ -51,6 +52,7 @@ struct PartFields {
   ContentFields content;
   std::string_view attributes;  // Serialized with their tags.
   uint64_t ttl_ms = 0;
+  uint64_t sequence = 0;
 };
 
 class SerializedPart;

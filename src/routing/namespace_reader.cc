@@ -138,7 +138,8 @@ Task<Result<NamespaceReader::AllParts>> NamespaceReader::ReadAllParts(std::strin
   if (InterceptRead(state, listing)) {
     co_return AllParts{.needs_lock = true};
   }
-  const bool is_written = state.last_index() > 0;
+  const bool exists = state.last_index() > 0 &&
+                      !ShardControl(listing.namespace_name(), state).properties().is_deleted();
   const ErasureState erasure = state.part_table().erasure().value_or(ErasureState());
   Result<std::vector<PartPointer>> parts =
       co_await catalog_reader_.ReadParts(state.part_table(), {}, deadline);
@@ -152,7 +153,7 @@ Task<Result<NamespaceReader::AllParts>> NamespaceReader::ReadAllParts(std::strin
     }
     return std::move(copies);
   });
-  co_return AllParts{.parts = *std::move(parts), .is_written = is_written};
+  co_return AllParts{.parts = *std::move(parts), .exists = exists};
 }
 
 Task<Result<pb::Reply>> NamespaceReader::ResolveWithinBudget(PeerRequest& request,

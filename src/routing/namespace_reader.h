@@ -35,7 +35,7 @@ class NamespaceReader {
   // Returns all parts of a namespace at one instant, from the store.
   struct AllParts {
     std::vector<PartPointer> parts = {};
-    bool is_written = false;
+    bool exists = false;      // It was written, and is not deleted.
     bool needs_lock = false;  // It has several shards or an intent, so nothing was read.
   };
   Task<Result<AllParts>> ReadAllParts(std::string namespace_name, TimePoint deadline);

@@ -36,6 +36,7 @@ struct MutationEncoder {
     mutation.set_has_upload(true);
     AddAttributes(put.attributes, mutation);
     mutation.set_ttl_ms(put.ttl.count());
+    mutation.set_sequence(put.sequence);
     if (put.is_empty) {
       *mutation.mutable_content() = *BuildContent({}, {});
     }
@@ -57,6 +58,7 @@ struct MutationEncoder {
     mutation.set_overwrite(clone.overwrite);
     mutation.set_ignore_missing(clone.ignore_missing);
     mutation.set_ignore_existing(clone.ignore_existing);
+    mutation.set_sequence(clone.sequence);
     if (clone.version) {
       mutation.set_source_version(*clone.version);
     }

@@ -196,7 +196,7 @@ Task<Status> OperationPreparer::SelectLockedSources(Preparation& preparation, Ti
     for (const int index : indexes) {
       preparation.input.copied_parts.try_emplace(index);
     }
-    preparation.input.unwritten_sources.insert(name);
+    preparation.input.absent_sources.insert(name);
     if (std::ranges::all_of(
             indexes, [&](int index) { return operation.mutations(index).ignore_missing(); })) {
       preparation.ignored_sources.push_back(name);
@@ -284,8 +284,8 @@ Task<Status> OperationPreparer::ReadSource(Preparation& preparation, int mutatio
     co_return Status();
   }
   preparation.input.copied_parts[mutation_index] = std::move(source.parts);
-  if (!source.is_written) {
-    preparation.input.unwritten_sources.insert(mutation.source_namespace());
+  if (!source.exists) {
+    preparation.input.absent_sources.insert(mutation.source_namespace());
   }
   co_return Status();
 }

@@ -134,6 +134,10 @@ Status ValidateMutation(const pb::Mutation& mutation) {
     return MakeError(StatusCode::kInvalidArgument, "ttl_ms is {}; it must be 0 to {}",
                      static_cast<int64_t>(mutation.ttl_ms()), kMaxTtlMs);
   }
+  if (mutation.sequence() > kMaxSequence) {
+    return MakeError(StatusCode::kInvalidArgument, "sequence is {}; it must be 0 to {}",
+                     mutation.sequence(), kMaxSequence);
+  }
   return ValidateAttributes(mutation, kMaxAttributeBytes);
 }
 

@@ -76,7 +76,7 @@ Outcome DecodeOutcome(const std::string& pool_id, const OperationId& id, const s
   for (const pb::Receipt::BoundName& bound : receipt.bound_names()) {
     outcome.parts.push_back({bound.namespace_name().empty() ? home : bound.namespace_name(),
                              bound.name(), FormatVersion(bound.version()),
-                             bound.name().empty() ? 0 : bound.version().index()});
+                             bound.name().empty() ? 0 : GetSequence(bound)});
   }
   if (outcome.kind == OutcomeKind::kCommitted) {
     outcome.revision = TokenCodec(pool_id, home).EncodeCommitRevision(receipt);

@@ -32,7 +32,7 @@ PartInfo GetPartInfo(const pb::Part& part, bool includes_attributes) {
           .size = part.content().size(),
           .commit_time_ms = part.commit_time_ms(),
           .attributes = includes_attributes ? std::optional(GetPartAttributes(part)) : std::nullopt,
-          .sequence = part.version().index(),
+          .sequence = GetSequence(part),
           .ttl_ms = part.ttl_ms()};
 }
 
@@ -45,7 +45,7 @@ PartInfo GetSerializedPartInfo(const SerializedPart& part) {
           .manifest_id = EncodeHex(fields.content.manifest_id),
           .size = fields.content.size,
           .commit_time_ms = fields.commit_time_ms,
-          .sequence = fields.index,
+          .sequence = fields.GetSequence(),
           .ttl_ms = fields.ttl_ms};
 }
 

@@ -32,7 +32,8 @@ Put ReadPut(FieldReader& fields, const UploadFinder& find_upload) {
           .overwrite = fields.ReadFlag("overwrite"),
           .attributes = fields.ReadAttributes().value_or(Attributes()),
           .is_empty = fields.ReadFlag("empty"),
-          .ttl = std::chrono::milliseconds(fields.ReadUnsigned("ttl_ms").value_or(0))};
+          .ttl = std::chrono::milliseconds(fields.ReadUnsigned("ttl_ms").value_or(0)),
+          .sequence = fields.ReadUnsigned("sequence").value_or(0)};
   if (!put.is_empty) {
     put.upload = find_upload(fields.ReadRequired("upload_id"));
   } else if (fields.ReadOptional("upload_id")) {
@@ -52,6 +53,7 @@ Clone ReadClone(FieldReader& fields, const UploadFinder& find_upload) {
   clone.remove_paths = fields.ReadStrings("remove_paths");
   clone.overwrite = fields.ReadFlag("overwrite");
   clone.attributes = fields.ReadAttributes();
+  clone.sequence = fields.ReadUnsigned("sequence").value_or(0);
   return clone;
 }
 

@@ -277,7 +277,8 @@ class Participant {
     version.set_term(shard_->term());
     version.set_term_nonce(static_cast<uint32_t>(session_.log().value));
     version.set_index(AdvanceIndex(
-        control_.number(), std::max(shard_->state().last_index(), control_.reserved_index())));
+        control_.number(), std::max({shard_->state().last_index(), control_.reserved_index(),
+                                     intent.max_sequence()})));
     return CreateControlPart(GetTryPartName(kIntentPrefix, step_.try_id()), intent,
                              intent.inherited());
   }

@@ -99,6 +99,7 @@ void AddViews(const NamespaceMaps& maps, ShareMap& shares, PlannerInput& input) 
   for (auto& [shard, share] : shares) {
     NamespaceView& view = input.namespaces[GetNamespace(shard)];
     view.last_index = view.last_index > 0 || share.locked.position().index() > 0 ? 1 : 0;
+    view.has_provisional_indexes = true;
     view.log = {share.locked.lock_token()};  // No condition can name a provisional version.
     view.violates_drop_fence = view.violates_drop_fence || share.locked.violates_drop_fence();
     view.properties = std::make_shared<pb::Properties>(share.locked.properties());
@@ -239,6 +240,7 @@ pb::Receipt PlanShares(const pb::Operation& operation, PlannerInput input,
   AddViews(maps, shares, input);
   std::vector<Change> changes = PlanOperation(operation, input);
   std::map<std::string, uint64_t> version_counts;
+  std::map<std::string, uint64_t> max_sequences;
   for (Change& change : changes) {
     if (change.header.is_relocation()) {
       AddProperties(change, shares);
@@ -254,11 +256,13 @@ pb::Receipt PlanShares(const pb::Operation& operation, PlannerInput input,
       }
     }
     for (PartPointer& part : change.added) {
+      max_sequences[name] = std::max(max_sequences[name], part->GetFields().sequence);
       shares.at(GetOwner(name, maps.at(name), part->name())).staged_parts.push_back(part);
     }
   }
   for (auto& [shard, share] : shares) {
     share.intent.set_version_count(version_counts[GetNamespace(shard)]);
+    share.intent.set_max_sequence(max_sequences[GetNamespace(shard)]);
     share.intent.set_time_ms(input.time_ms);
     AddShardKeys(share);
   }

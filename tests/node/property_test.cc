@@ -39,6 +39,17 @@ class PropertyTest : public ::testing::Test {
     return node.Run(node.core().GetProperties("t", node.runtime().GetTime() + 30s));
   }
 
+  // Returns the sequences of the parts in the shard key "key/", by name.
+  std::map<std::string, uint64_t> ListSequences(const std::string& namespace_name) {
+    const Result<PartPage> page =
+        GetNode().Run(GetNode().core().ListParts(namespace_name, {.prefix = "key/"}, kNoDeadline));
+    std::map<std::string, uint64_t> sequences;
+    for (const PartInfo& part : page->parts) {
+      sequences[part.name] = part.sequence;
+    }
+    return sequences;
+  }
+
   void RunLoad() {
     {
       const BackgroundLoad load(GetNode(), "t");
@@ -158,6 +169,61 @@ TEST_F(PropertyTest, TheDeletionOfASplitNamespaceIsUndoneWithItsProperties) {
   ASSERT_TRUE(restored.ok()) << restored.status().message();
   EXPECT_EQ(GetProperties(node)->properties, properties_);
   EXPECT_EQ(ListNames(node, "t"), names);
+}
+
+TEST_F(PropertyTest, ASnapshotKeepsTheSequencesOfItsSource) {
+  StartNodes();
+  OverwriteProperties(properties_);
+  RunLoad();
+  ASSERT_GT(GetCounter("shard.splits"), 0);
+  for (const char* name : {"key/c", "key/a", "key/b"}) {
+    ASSERT_THAT(Commit(GetNode(), {{CreateMarker(name)}}), IsCommitted());
+  }
+  const std::map<std::string, uint64_t> expected = ListSequences("t");
+  // The first has two phases, the second one leader, and the third a source on another node.
+  for (const auto& [source, target, node_index] :
+       {std::tuple("t", "u", 0), std::tuple("u", "v", 0), std::tuple("v", "w", 1)}) {
+    ASSERT_THAT(Commit(*nodes_[node_index], {{Snapshot{source, target}}}), IsCommitted());
+    EXPECT_EQ(ListSequences(target), expected) << target;
+  }
+  for (const char* target : {"u", "v", "w"}) {
+    const Outcome outcome = Publish(GetNode(), target, "key/0");
+    ASSERT_THAT(outcome, IsCommitted());
+    EXPECT_GT(outcome.parts[0].sequence, expected.at("key/b")) << target;
+  }
+}
+
+TEST_F(PropertyTest, APutOrACloneKeepsAStatedSequence) {
+  StartNodes();
+  OverwriteProperties(properties_);
+  Put put = CreateMarker("key/a");
+  put.sequence = 1'000'000;
+  Outcome outcome = Commit(GetNode(), {{put}});
+  ASSERT_THAT(outcome, IsCommitted());
+  EXPECT_EQ(outcome.parts[0].sequence, put.sequence);
+  RunLoad();
+  // The second namespace has another leader, so this has two phases.
+  ASSERT_THAT(Publish(*nodes_[1], "u", "part"), IsCommitted());
+  const Clone clone{
+      .namespace_name = "t", .name = "key/a", .to_name = "key/b", .sequence = 9'000'000};
+  outcome = Commit(GetNode(), {{clone, Remove{"u", "part"}}});
+  ASSERT_THAT(outcome, IsCommitted());
+  EXPECT_EQ(outcome.parts[0].sequence, clone.sequence);
+  ASSERT_THAT(Commit(GetNode(), {{Rename{"t", "key/a", "key/c"}}}), IsCommitted());
+  const std::map<std::string, uint64_t> sequences = ListSequences("t");
+  EXPECT_EQ(sequences.at("key/b"), clone.sequence);
+  EXPECT_THAT(sequences.at("key/c"), ::testing::AllOf(::testing::Gt(clone.sequence),
+                                                      ::testing::Lt(clone.sequence + 10'000)));
+}
+
+TEST_F(PropertyTest, ASnapshotOfADeletedNamespaceIsRefused) {
+  StartNodes();
+  ASSERT_THAT(Publish(GetNode(), "t", "part"), IsCommitted());
+  ASSERT_THAT(Commit(GetNode(), {{DeleteNamespace{"t"}}}), IsCommitted());
+  EXPECT_THAT(Commit(GetNode(), {{Snapshot{"t", "local"}}}), IsRefused(Reason::kNotFound));
+  EXPECT_THAT(Commit(*nodes_[1], {{Snapshot{"t", "remote"}}}), IsRefused(Reason::kNotFound));
+  EXPECT_THAT(Commit(*nodes_[1], {{SetProperties{"locked", {}}, Snapshot{"t", "locked"}}}),
+              IsRefused(Reason::kNotFound));
 }
 
 TEST_F(PropertyTest, APageOfNamespacesIsFullDespiteDeletedOnes) {

@@ -57,6 +57,8 @@ class Put:
     attributes: Mapping[str, str | bytes] | None = None
     ttl_ms: int | None = None
     """A server removes the part after this time. To renew it, put it again with `if_version`."""
+    sequence: int | None = None
+    """For the copy of a table: the part gets this sequence, and later parts get higher ones."""
 
 
 @dataclass(frozen=True)
@@ -102,6 +104,7 @@ class Clone:
     remove_paths: Sequence[str] | None = None
     overwrite: bool = False
     attributes: Mapping[str, str | bytes] | None = None
+    sequence: int | None = None
 
 
 @dataclass(frozen=True)
