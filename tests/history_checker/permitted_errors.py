@@ -1,12 +1,23 @@
 """The errors that the manual permits only because of a fault, and only while that fault lasts."""
 
 import collections
+import re
 import time
 from urllib.parse import parse_qs, urlsplit
 
 INFINITY = float("inf")
 CLOCK_DELAY_S = 2  # libfaketime caches the offset for a second, which it counts in whole seconds.
 DAMAGE_DELAY_S = 1  # A call can share a read that began before the object was restored.
+# An unresolved outcome and the gateway have one code each for all permanent errors of the store.
+UNSPECIFIC_CODES = {"store_error", "InternalError"}
+FORMAT_CODES = {"unsupported_format", *UNSPECIFIC_CODES}
+DAMAGE_CODES = {"corrupt", *UNSPECIFIC_CODES}
+
+
+def get_error_code(reply):
+    if gateway_code := re.search(rb"<Code>(\w+)</Code>", reply.body):
+        return gateway_code[1].decode()
+    return reply.json.get("error") or reply.json.get("reason")
 
 
 class PermittedErrors:
@@ -54,15 +65,17 @@ class PermittedErrors:
                 return reply.start < self.wrong_clock_end_times[reply.node]
             (token,) = parse_qs(urlsplit(target).query).get("continuation-token", [None])
             return self.is_newer_token_rejected(token, reply)
+        code = get_error_code(reply)
         if "has format version" in message:
-            return self.cluster.is_fenced(reply.node)
-        return self.names_missing_object(message, reply.start, reply.end)
+            return code in FORMAT_CODES and self.cluster.is_fenced(reply.node)
+        return code in DAMAGE_CODES and self.names_missing_object(message, reply.start, reply.end)
 
-    def is_client_error_permitted(self, message, start_time, end_time):
+    def is_client_error_permitted(self, code, message, start_time, end_time):
         """Judges an error of a command or of the Python client, which do not name their node."""
         had_older_node = start_time < self.cluster.older_nodes_end_time
         if "UUIDv7" in message:  # An older node rejects aligned ids.
-            return had_older_node
+            return code == "invalid_argument" and had_older_node
         if "has format version" in message:
-            return had_older_node and end_time > self.cluster.upgrade_start_time
-        return self.names_missing_object(message, start_time, end_time)
+            is_upgrading = had_older_node and end_time > self.cluster.upgrade_start_time
+            return code in FORMAT_CODES and is_upgrading
+        return code in DAMAGE_CODES and self.names_missing_object(message, start_time, end_time)

@@ -189,7 +189,8 @@ async def run_command_reader(recorder):
                 listing["revision"],
             )
         elif "corrupt" in errors:
-            recorder.check_client_error("deed ls reported corrupt", errors, start, time.time())
+            text = "deed ls reported corrupt"
+            recorder.check_client_error(text, "corrupt", errors, start, time.time())
         records = (
             record for record in reversed(recorder.operations.values()) if record.get("evidence")
         )

@@ -107,9 +107,9 @@ class Recorder:
             (promise, text, time.time(), [repr(detail)[:1500] for detail in details])
         )
 
-    def check_client_error(self, text, message, start_time, end_time):
+    def check_client_error(self, text, code, message, start_time, end_time):
         permitted_errors = self.cluster.permitted_errors
-        if not permitted_errors.is_client_error_permitted(message, start_time, end_time):
+        if not permitted_errors.is_client_error_permitted(code, message, start_time, end_time):
             self.report_violation("error", text, message, start_time, end_time)
 
     def observe_reply(self, method, target, reply):

@@ -268,7 +268,7 @@ def run_command(*arguments, prefix="pool", kill_after_s=60, input_bytes=None):
     if result.returncode < 0:
         report_violation("error", text, arguments, errors[-800:])
     elif "corrupt" in errors:
-        client_errors.append((text, errors, start, time.time()))
+        client_errors.append((text, "corrupt", errors, start, time.time()))
     return result.returncode, result.stdout, errors
 
 
@@ -389,7 +389,7 @@ def check_error(step_name, error):
             report_violation("RD3", f"{step_name} expired early", error, current_step.valid_until)
     elif error.code not in ("unavailable", "overloaded"):
         text = f"{step_name} raised {error.code}"
-        client_errors.append((text, str(error), current_step.start, time.time()))
+        client_errors.append((text, error.code, str(error), current_step.start, time.time()))
 
 
 def run_steps(run_step, delay_s=0):
