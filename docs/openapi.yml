@@ -667,6 +667,12 @@ components:
       properties:
         error: {type: string}
         message: {type: string}
+        outcome:
+          type: string
+          description: Set in a 503 that is overloaded or has an operation id. An earlier try may have taken effect.
+          enum: [unresolved]
+        reason: {type: string}
+        operation_id: {type: string}
     Attributes:
       type: object
       additionalProperties:
@@ -679,8 +685,11 @@ components:
             hex: {type: string}
     Outcome:
       type: object
-      required: [outcome, operation_id]
+      required: [outcome]
       properties:
+        error:
+          type: string
+          description: Set in a 503 for a try that was not accepted. Only such a reply may lack operation_id.
         outcome:
           type: string
           enum: [committed, refused, unresolved]

@@ -1,6 +1,7 @@
 #include "bench/client.h"
 
 #include <bit>
+#include <tuple>
 #include <utility>
 
 #include "base/logging.h"
@@ -147,6 +148,8 @@ struct Client::PendingOperation {
   Operation operation;
   OperationId id;
   std::vector<std::string> upload_ids;  // On `operation.node`.
+  // The uploads on the nodes of earlier tries.
+  std::vector<std::pair<NodeIndex, std::string>> abandoned_uploads;
   OperationResult result;
   bool is_rejected = false;  // A node's answer was no outcome, so a retry is pointless.
 };
@@ -176,13 +179,19 @@ Task<OperationResult> Client::Execute(Operation operation) {
     NodeIndex& node = pending.operation.node;
     const NodeIndex selected =
         nodes_->SelectNode(try_count % (kTriesPerNode + 1) == 0 ? nodes_->GetNextNode(node) : node);
-    if (std::exchange(node, selected) != selected) {
-      pending.upload_ids.clear();
+    if (const NodeIndex previous = std::exchange(node, selected); previous != selected) {
+      for (std::string& upload_id : std::exchange(pending.upload_ids, {})) {
+        pending.abandoned_uploads.emplace_back(previous, std::move(upload_id));
+      }
     }
     if (kind != TryKind::kSubmit || co_await StageUploads(pending)) {
       co_await RunTry(pending, kind);
     }
     if (pending.result.outcome != Outcome::kUnresolved) {
+      // Any earlier, a delayed try would find no upload, and so refuse the operation.
+      for (const auto& [staging_node, upload_id] : pending.abandoned_uploads) {
+        release_tasks_.Spawn(ReleaseUpload(staging_node, GetHome(pending.operation), upload_id));
+      }
       co_return std::move(pending.result);
     }
     if (pending.is_rejected || !co_await backoff.Wait(context_.schedule.settle_end)) {
@@ -217,6 +226,13 @@ Task<bool> Client::StageUploads(PendingOperation& pending) {
     pending.upload_ids.push_back(std::move(upload_id));
   }
   co_return true;
+}
+
+// After a failure, the node displaces the upload once it needs the space.
+Task<> Client::ReleaseUpload(NodeIndex node, std::string namespace_name, std::string upload_id) {
+  std::ignore = co_await Send(
+      node,
+      {.method = "DELETE", .target = GetNamespacePath(namespace_name) + "/uploads/" + upload_id});
 }
 
 Task<> Client::RunTry(PendingOperation& pending, TryKind kind) {

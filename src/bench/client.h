@@ -85,6 +85,7 @@ class Client {
 
   Task<Result<HttpResponse>> Send(NodeIndex node, HttpRequestHead head, Cord body = {});
   Task<bool> StageUploads(PendingOperation& pending);
+  Task<> ReleaseUpload(NodeIndex node, std::string namespace_name, std::string upload_id);
   Task<> RunTry(PendingOperation& pending, history::TryKind kind);
   Task<std::optional<Answer>> Get(NodeIndex node, std::string target, int max_try_count);
   void Record(history::Event event);
@@ -97,6 +98,7 @@ class Client {
   Random id_random_;
   std::vector<history::Event> events_;
   size_t error_count_ = 0;
+  TaskScope release_tasks_{loop_};
 };
 
 // Returns /v1/namespaces/NAMESPACE.

@@ -1,6 +1,13 @@
 #include "base/errors.h"
 #include "c_api/c_outputs.h"
 
+// A binding of another language passes null for an object that it has freed or failed to create.
+#define DEED_RETURN_IF_NULL_ARRAY(pointer, count)                                      \
+  if ((pointer) == nullptr && (count) > 0) {                                           \
+    return ReturnStatus({StatusCode::kInvalidArgument, #pointer " must not be null"}); \
+  }
+#define DEED_RETURN_IF_NULL(pointer) DEED_RETURN_IF_NULL_ARRAY(pointer, 1)
+
 namespace deed::c_api {
 namespace {
 
@@ -33,30 +40,41 @@ void deed_free(const void* object) {
 }
 
 DeedError* deed_open_node(const DeedNodeOptions* options, DeedNode** node) {
+  DEED_RETURN_IF_NULL(node);
   const Result<NodeOptions> converted = ConvertNodeOptions(options ? *options : DeedNodeOptions{});
   return converted.ok() ? ReturnResult(Node::Open(*converted), node)
                         : ReturnStatus(converted.status());
 }
 
 DeedError* deed_create_part_writer(DeedNode* node, uint64_t timeout_ms, DeedPartWriter** writer) {
+  DEED_RETURN_IF_NULL(node);
+  DEED_RETURN_IF_NULL(writer);
   *writer = AllocateOutput(node->node->CreatePartWriter(ConvertDuration(timeout_ms)));
   return nullptr;
 }
 
 DeedError* deed_begin_file(DeedPartWriter* writer, const char* path) {
+  DEED_RETURN_IF_NULL(writer);
   return ReturnStatus(writer->writer->BeginFile(ConvertString(path)));
 }
 
 DeedError* deed_append(DeedPartWriter* writer, const void* bytes, size_t size) {
+  DEED_RETURN_IF_NULL(writer);
+  DEED_RETURN_IF_NULL_ARRAY(bytes, size);
   return ReturnStatus(writer->writer->Append({static_cast<const char*>(bytes), size}));
 }
 
 DeedError* deed_finish_part(DeedPartWriter* writer, DeedUpload** upload) {
+  DEED_RETURN_IF_NULL(writer);
+  DEED_RETURN_IF_NULL(upload);
   return ReturnResult(writer->writer->Finish(), upload);
 }
 
 DeedError* deed_create_operation_id(DeedNode* node, const DeedMutation* mutations,
                                     size_t mutation_count, DeedOperationId* operation_id) {
+  DEED_RETURN_IF_NULL(node);
+  DEED_RETURN_IF_NULL(operation_id);
+  DEED_RETURN_IF_NULL_ARRAY(mutations, mutation_count);
   const Result<std::vector<Mutation>> converted = ConvertMutations({mutations, mutation_count});
   if (converted.ok()) {
     *operation_id = FormatOperationId(node->node->CreateOperationId(*converted));
@@ -66,6 +84,9 @@ DeedError* deed_create_operation_id(DeedNode* node, const DeedMutation* mutation
 
 DeedError* deed_commit(DeedNode* node, const DeedMutation* mutations, size_t mutation_count,
                        const char* operation_id, uint64_t timeout_ms, DeedOutcome** outcome) {
+  DEED_RETURN_IF_NULL(node);
+  DEED_RETURN_IF_NULL(outcome);
+  DEED_RETURN_IF_NULL_ARRAY(mutations, mutation_count);
   return ReturnResult(
       CommitMutations(*node->node, {mutations, mutation_count}, operation_id, timeout_ms), outcome);
 }
@@ -73,6 +94,8 @@ DeedError* deed_commit(DeedNode* node, const DeedMutation* mutations, size_t mut
 DeedError* deed_wait_for_operation(DeedNode* node, const char* home_namespace,
                                    const char* operation_id, uint64_t timeout_ms,
                                    DeedOutcome** outcome) {
+  DEED_RETURN_IF_NULL(node);
+  DEED_RETURN_IF_NULL(outcome);
   return ReturnResult(RequestOutcome(*node->node, &Node::WaitForOperation, home_namespace,
                                      operation_id, timeout_ms),
                       outcome);
@@ -81,6 +104,8 @@ DeedError* deed_wait_for_operation(DeedNode* node, const char* home_namespace,
 DeedError* deed_abort_operation(DeedNode* node, const char* home_namespace,
                                 const char* operation_id, uint64_t timeout_ms,
                                 DeedOutcome** outcome) {
+  DEED_RETURN_IF_NULL(node);
+  DEED_RETURN_IF_NULL(outcome);
   return ReturnResult(
       RequestOutcome(*node->node, &Node::AbortOperation, home_namespace, operation_id, timeout_ms),
       outcome);
@@ -88,6 +113,8 @@ DeedError* deed_abort_operation(DeedNode* node, const char* home_namespace,
 
 DeedError* deed_resolve(DeedNode* node, const char* namespace_name, const char* name,
                         const char* version, uint64_t timeout_ms, DeedPart** part) {
+  DEED_RETURN_IF_NULL(node);
+  DEED_RETURN_IF_NULL(part);
   const PartRequest request{ConvertString(namespace_name), ConvertString(name),
                             ConvertOptionalString(version), ConvertDuration(timeout_ms)};
   return ReturnResult(node->node->Resolve(request), part);
@@ -95,6 +122,11 @@ DeedError* deed_resolve(DeedNode* node, const char* namespace_name, const char* 
 
 DeedError* deed_read(DeedNode* node, const DeedPart* part, const char* path, uint64_t offset,
                      uint64_t timeout_ms, void* buffer, size_t* size) {
+  DEED_RETURN_IF_NULL(node);
+  DEED_RETURN_IF_NULL(part);
+  DEED_RETURN_IF_NULL(size);
+  DEED_RETURN_IF_NULL(part->locations);
+  DEED_RETURN_IF_NULL_ARRAY(buffer, *size);
   const auto ranges =
       node->node->Read(*static_cast<const Part*>(part->locations),
                        {{ConvertString(path), offset, *size}}, ConvertDuration(timeout_ms));
@@ -107,6 +139,8 @@ DeedError* deed_read(DeedNode* node, const DeedPart* part, const char* path, uin
 DeedError* deed_list_parts(DeedNode* node, const char* namespace_name,
                            const DeedListOptions* options, uint64_t timeout_ms,
                            DeedPartPage** page) {
+  DEED_RETURN_IF_NULL(node);
+  DEED_RETURN_IF_NULL(page);
   const DeedListOptions input = options ? *options : DeedListOptions{};
   const ListOptions converted{.prefix = ConvertString(input.prefix),
                               .limit = input.limit == 0 ? ListOptions().limit : input.limit,
@@ -120,6 +154,8 @@ DeedError* deed_list_parts(DeedNode* node, const char* namespace_name,
 
 DeedError* deed_read_changes(DeedNode* node, const char* namespace_name, const char* after,
                              uint64_t timeout_ms, DeedChangePage** page) {
+  DEED_RETURN_IF_NULL(node);
+  DEED_RETURN_IF_NULL(page);
   const ChangeRequest request{ConvertString(namespace_name), ConvertString(after),
                               ConvertDuration(timeout_ms), /*include_attributes=*/true};
   return ReturnResult(node->node->ReadChanges(request), page);
@@ -127,6 +163,8 @@ DeedError* deed_read_changes(DeedNode* node, const char* namespace_name, const c
 
 DeedError* deed_get_properties(DeedNode* node, const char* namespace_name, uint64_t timeout_ms,
                                DeedProperties** properties) {
+  DEED_RETURN_IF_NULL(node);
+  DEED_RETURN_IF_NULL(properties);
   return ReturnResult(
       node->node->GetProperties(ConvertString(namespace_name), ConvertDuration(timeout_ms)),
       properties);
@@ -134,6 +172,8 @@ DeedError* deed_get_properties(DeedNode* node, const char* namespace_name, uint6
 
 DeedError* deed_open_view(DeedNode* node, const char* namespace_name, uint64_t lease_ms,
                           uint64_t timeout_ms, DeedView** view) {
+  DEED_RETURN_IF_NULL(node);
+  DEED_RETURN_IF_NULL(view);
   const OpenViewRequest request{ConvertString(namespace_name),
                                 ConvertDuration(lease_ms, kDefaultViewLease),
                                 ConvertDuration(timeout_ms)};
@@ -142,6 +182,7 @@ DeedError* deed_open_view(DeedNode* node, const char* namespace_name, uint64_t l
 
 DeedError* deed_renew_view(DeedNode* node, const char* namespace_name, const char* view_id,
                            uint64_t timeout_ms) {
+  DEED_RETURN_IF_NULL(node);
   const ViewRequest request{ConvertString(namespace_name), ConvertString(view_id),
                             ConvertDuration(timeout_ms)};
   return ReturnStatus(node->node->RenewView(request).status());
@@ -149,6 +190,7 @@ DeedError* deed_renew_view(DeedNode* node, const char* namespace_name, const cha
 
 DeedError* deed_release_view(DeedNode* node, const char* namespace_name, const char* view_id,
                              uint64_t timeout_ms) {
+  DEED_RETURN_IF_NULL(node);
   const ViewRequest request{ConvertString(namespace_name), ConvertString(view_id),
                             ConvertDuration(timeout_ms)};
   return ReturnStatus(node->node->ReleaseView(request).status());

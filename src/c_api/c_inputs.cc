@@ -19,8 +19,24 @@ Attributes ConvertAttributes(const DeedAttributes* input) {
   return attributes;
 }
 
+Status CheckAttributePointers(const DeedAttributes* input) {
+  const auto lacks_value = [](const DeedAttribute& entry) {
+    return entry.value == nullptr && entry.value_size > 0;
+  };
+  return input != nullptr && input->count > 0 &&
+                 (input->entries == nullptr ||
+                  std::ranges::any_of(std::span(input->entries, input->count), lacks_value))
+             ? Status(StatusCode::kInvalidArgument,
+                      "the entries and the values of attributes must not be null")
+             : Status();
+}
+
 // Clears each field of `input` that it uses.
 Result<Mutation> ExtractMutation(DeedMutation& input) {
+  DEED_RETURN_IF_ERROR(CheckAttributePointers(input.attributes));
+  if (input.properties != nullptr) {
+    DEED_RETURN_IF_ERROR(CheckAttributePointers(&input.properties->attributes));
+  }
   const auto take = [](auto& field) { return std::exchange(field, {}); };
   const auto take_string = [&](const char*& field) { return ConvertString(take(field)); };
   const auto take_condition = [&] { return ConvertOptionalString(take(input.if_version)); };

@@ -22,11 +22,12 @@ std::optional<std::string> DecodeAttributeValue(const Json& value) {
 }  // namespace
 
 Json EncodeAttributes(const Attributes& attributes) {
-  Json object = Json::object();
+  Json::object_t fields;  // Unlike its operator[], emplace_back does not search them.
+  fields.reserve(attributes.size());
   for (const auto& [key, value] : attributes) {
-    object[key] = IsValidUtf8(value) ? Json(value) : Json{{"hex", EncodeHex(value)}};
+    fields.emplace_back(key, IsValidUtf8(value) ? Json(value) : Json{{"hex", EncodeHex(value)}});
   }
-  return object;
+  return fields;
 }
 
 std::optional<Attributes> DecodeAttributes(const Json& object) {

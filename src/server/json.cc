@@ -1,6 +1,7 @@
 #include "server/json.h"
 
-#include <set>
+#include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/errors.h"
@@ -10,32 +11,46 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxDepth = 8;
-constexpr size_t kMaxKeysPerObject = 64;
 constexpr size_t kMaxValueCount = 1'000'000;
 
-// Checks the text before any tree is built.
-class JsonValidator final : public nlohmann::json_sax<Json> {
+// Builds the tree within the limits. The library's own builder searches an object for each key,
+// which takes quadratic time.
+class JsonBuilder final : public nlohmann::json_sax<Json> {
  public:
-  bool null() override { return CountValue(); }
-  bool boolean(bool /*value*/) override { return CountValue(); }
-  bool number_integer(number_integer_t /*value*/) override { return CountValue(); }
-  bool number_unsigned(number_unsigned_t /*value*/) override { return CountValue(); }
-  bool number_float(number_float_t /*value*/, const string_t& /*text*/) override {
-    return CountValue();
+  bool null() override { return AddValue(nullptr); }
+  bool boolean(bool value) override { return AddValue(value); }
+  bool number_integer(number_integer_t value) override { return AddValue(value); }
+  bool number_unsigned(number_unsigned_t value) override { return AddValue(value); }
+  bool number_float(number_float_t value, const string_t& /*text*/) override {
+    return AddValue(value);
   }
-  bool string(string_t& /*value*/) override { return CountValue(); }
-  bool binary(binary_t& /*value*/) override { return CountValue(); }
+  bool string(string_t& value) override { return AddValue(std::move(value)); }
+  bool binary(binary_t& value) override { return AddValue(std::move(value)); }
   bool start_object(size_t /*size*/) override { return OpenContainer(); }
   bool start_array(size_t /*size*/) override { return OpenContainer(); }
-  bool end_object() override { return CloseContainer(); }
-  bool end_array() override { return CloseContainer(); }
 
   bool key(string_t& name) override {
-    if (!open_keys_.back().insert(name).second) {
-      status_ = MakeError(StatusCode::kInvalidArgument, "duplicate JSON field {}", QuoteText(name));
+    containers_.back().keys.push_back(std::move(name));
+    return true;
+  }
+
+  bool end_array() override { return AddValue(CloseContainer().values); }
+
+  bool end_object() override {
+    Container container = CloseContainer();
+    std::vector<std::string_view> keys(container.keys.begin(), container.keys.end());
+    std::ranges::sort(keys);
+    if (const auto duplicate = std::ranges::adjacent_find(keys); duplicate != keys.end()) {
+      status_ =
+          MakeError(StatusCode::kInvalidArgument, "duplicate JSON field {}", QuoteText(*duplicate));
       return false;
     }
-    return CheckLimit(open_keys_.back().size(), kMaxKeysPerObject, "fields in one object");
+    Json::object_t fields;
+    fields.reserve(keys.size());
+    for (size_t index = 0; index < container.keys.size(); ++index) {
+      fields.emplace_back(std::move(container.keys[index]), std::move(container.values[index]));
+    }
+    return AddValue(std::move(fields));
   }
 
   bool parse_error(size_t /*position*/, const std::string& /*token*/,
@@ -49,8 +64,14 @@ class JsonValidator final : public nlohmann::json_sax<Json> {
   }
 
   const Status& GetStatus() const { return status_; }
+  Json TakeRoot() { return std::move(containers_.front().values.front()); }
 
  private:
+  struct Container {
+    std::vector<std::string> keys;  // None in an array.
+    Json::array_t values;
+  };
+
   bool CheckLimit(size_t count, size_t limit, std::string_view unit) {
     if (count > limit) {
       status_ = MakeError(StatusCode::kTooLarge, "JSON has more than {} {}", limit, unit);
@@ -58,21 +79,25 @@ class JsonValidator final : public nlohmann::json_sax<Json> {
     return status_.ok();
   }
 
-  bool CountValue() { return CheckLimit(++value_count_, kMaxValueCount, "values"); }
-
-  bool OpenContainer() {
-    open_keys_.emplace_back();
-    return CountValue() && CheckLimit(open_keys_.size(), kMaxDepth, "levels of nesting");
+  bool AddValue(Json value) {
+    containers_.back().values.push_back(std::move(value));
+    return CheckLimit(++value_count_, kMaxValueCount, "values");
   }
 
-  bool CloseContainer() {
-    open_keys_.pop_back();
-    return true;
+  bool OpenContainer() {
+    containers_.emplace_back();
+    return CheckLimit(containers_.size() - 1, kMaxDepth, "levels of nesting");
+  }
+
+  Container CloseContainer() {
+    Container container = std::move(containers_.back());
+    containers_.pop_back();
+    return container;
   }
 
   Status status_;
   size_t value_count_ = 0;
-  std::vector<std::set<std::string>> open_keys_;
+  std::vector<Container> containers_ = std::vector<Container>(1);  // The first holds the root.
 };
 
 }  // namespace
@@ -86,11 +111,11 @@ Result<Json> ParseJsonObject(std::string_view text) {
     return MakeError(StatusCode::kInvalidArgument,
                      "malformed JSON: it has a NUL byte; the encoding must be UTF-8, not UTF-16");
   }
-  JsonValidator validator;
-  if (!Json::sax_parse(text, &validator)) {
-    return validator.GetStatus();
+  JsonBuilder builder;
+  if (!Json::sax_parse(text, &builder)) {
+    return builder.GetStatus();
   }
-  Json value = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  Json value = builder.TakeRoot();
   if (!value.is_object()) {
     return MakeError(StatusCode::kInvalidArgument, "expected a JSON object, got {}",
                      value.type_name());

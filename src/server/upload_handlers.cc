@@ -37,7 +37,7 @@ Task<Status> HandleCreateUpload(ApiRequest& request) {
       StagedPart part, co_await StageBody(request.context.service, GetBodySource(request.exchange),
                                           /*file_path=*/std::nullopt, request.timeout));
   DEED_CO_RETURN_IF_ERROR(request.context.uploads.Add(upload_id, std::move(part.upload), part.size,
-                                                      part.manifest_bytes));
+                                                      part.manifest_bytes, request.scope->name));
   co_return co_await request.RespondWithJson({{"upload_id", upload_id}});
 }
 
@@ -45,8 +45,9 @@ Task<Status> HandleOpenUpload(ApiRequest& request) {
   const std::string upload_id = GenerateUploadId(request);
   const NodeService& service = request.context.service;
   DEED_CO_RETURN_IF_ERROR(request.context.uploads.AddOpenUpload(
-      upload_id, std::make_shared<OpenUpload>(request.GetLoop(),
-                                              service.CreatePartWriter(service.account()))));
+      upload_id,
+      std::make_shared<OpenUpload>(request.GetLoop(), service.CreatePartWriter(service.account())),
+      request.scope->name));
   co_return co_await request.RespondWithJson({{"upload_id", upload_id}});
 }
 

@@ -29,23 +29,66 @@ UploadRegistry::UploadRegistry(Runtime& runtime, UploadLimits limits, CommitLook
 }
 
 Status UploadRegistry::Add(const std::string& upload_id, Upload upload, uint64_t part_bytes,
-                           uint64_t manifest_bytes) {
+                           uint64_t manifest_bytes, const std::string& owner) {
   const uint64_t bytes = CountUploadBytes(part_bytes, manifest_bytes);
-  if (entries_.size() >= limits_.max_count || counted_bytes_ + bytes > limits_.max_bytes) {
+  if (!DisplaceIdleUploads(owner, bytes)) {
     return MakeError(StatusCode::kOverloaded,
                      "staged uploads reach the limit of {} uploads or {} buffered bytes; commit or "
                      "delete some",
                      limits_.max_count, limits_.max_bytes);
   }
-  entries_.push_back({upload_id, std::move(upload), bytes, GetExpiryTime()});
+  const auto usage = usage_by_owner_.try_emplace(owner).first;
+  ++usage->second.upload_count;
+  entries_.push_back({upload_id, std::move(upload), usage, runtime_.GetTime()});
   DEED_CHECK(entries_by_id_.emplace(upload_id, std::prev(entries_.end())).second);
-  counted_bytes_ += bytes;
+  SetCountedBytes(entries_.back(), bytes);
   return {};
 }
 
+double UploadRegistry::GetShare(const Usage& usage) const {
+  return std::max(
+      static_cast<double>(usage.upload_count) / static_cast<double>(limits_.max_count),
+      static_cast<double>(usage.counted_bytes) / static_cast<double>(limits_.max_bytes));
+}
+
+bool UploadRegistry::DisplaceIdleUploads(const std::string& owner, uint64_t size_bytes) {
+  const auto own_usage = usage_by_owner_.find(owner);
+  const double own_share = own_usage == usage_by_owner_.end() ? 0 : GetShare(own_usage->second);
+  const TimePoint now = runtime_.GetTime();
+  Usage total{entries_.size() + 1, counted_bytes_ + size_bytes};
+  std::vector<std::list<Entry>::iterator> displaced;
+  for (auto entry = entries_.begin();
+       total.upload_count > limits_.max_count || total.counted_bytes > limits_.max_bytes; ++entry) {
+    if (entry == entries_.end() || now - entry->use_time < limits_.displacement_idle_time) {
+      return false;
+    }
+    // A running request has another reference, so the memory would stay in use.
+    const bool is_in_use = entry->upload.use_count() > 1 || entry->open_upload.use_count() > 1;
+    if (!is_in_use && GetShare(entry->owner->second) >= own_share) {
+      displaced.push_back(entry);
+      --total.upload_count;
+      total.counted_bytes -= entry->counted_bytes;
+    }
+  }
+  for (const auto& entry : displaced) {
+    runtime_.Count<"api.displaced_uploads">();
+    EraseEntry(entry);
+  }
+  return true;
+}
+
+void UploadRegistry::SetCountedBytes(Entry& entry, uint64_t counted_bytes) {
+  const uint64_t previous_bytes = std::exchange(entry.counted_bytes, counted_bytes);
+  Usage& usage = entry.owner->second;
+  DEED_CHECK(previous_bytes <= usage.counted_bytes && usage.counted_bytes <= counted_bytes_);
+  usage.counted_bytes = usage.counted_bytes - previous_bytes + counted_bytes;
+  counted_bytes_ = counted_bytes_ - previous_bytes + counted_bytes;
+}
+
 Status UploadRegistry::AddOpenUpload(const std::string& upload_id,
-                                     std::shared_ptr<OpenUpload> open_upload) {
-  DEED_RETURN_IF_ERROR(Add(upload_id, nullptr, kNonBlockingPartBytes));
+                                     std::shared_ptr<OpenUpload> open_upload,
+                                     const std::string& owner) {
+  DEED_RETURN_IF_ERROR(Add(upload_id, nullptr, kNonBlockingPartBytes, /*manifest_bytes=*/0, owner));
   entries_.back().open_upload = std::move(open_upload);
   return {};
 }
@@ -56,9 +99,7 @@ void UploadRegistry::FinishOpenUpload(const std::string& upload_id, Upload uploa
   if (Entry* entry = RenewEntry(upload_id); entry != nullptr && entry->open_upload != nullptr) {
     entry->open_upload = nullptr;
     entry->upload = std::move(upload);
-    counted_bytes_ -=
-        std::exchange(entry->counted_bytes, CountUploadBytes(part_bytes, manifest_bytes));
-    counted_bytes_ += entry->counted_bytes;
+    SetCountedBytes(*entry, CountUploadBytes(part_bytes, manifest_bytes));
   }
 }
 
@@ -77,7 +118,7 @@ UploadRegistry::Entry* UploadRegistry::RenewEntry(const std::string& upload_id) 
   if (found == entries_by_id_.end()) {
     return nullptr;
   }
-  found->second->expiry_time = GetExpiryTime();
+  found->second->use_time = runtime_.GetTime();
   entries_.splice(entries_.end(), entries_, found->second);
   return &*found->second;
 }
@@ -118,7 +159,10 @@ Task<> UploadRegistry::RemoveCommittedUploads(CommitLookup find_commit) {
 }
 
 void UploadRegistry::EraseEntry(std::list<Entry>::iterator entry) {
-  counted_bytes_ -= entry->counted_bytes;
+  SetCountedBytes(*entry, 0);
+  if (--entry->owner->second.upload_count == 0) {
+    usage_by_owner_.erase(entry->owner);
+  }
   entries_by_id_.erase(entry->upload_id);
   entries_.erase(entry);
 }
@@ -126,8 +170,10 @@ void UploadRegistry::EraseEntry(std::list<Entry>::iterator entry) {
 // An upload added during a wait expires after that wait ends, so Add need not interrupt it.
 Task<> UploadRegistry::ExpireUploads() {
   while (true) {
-    co_await SleepUntil(entries_.empty() ? GetExpiryTime() : entries_.front().expiry_time);
-    while (!entries_.empty() && entries_.front().expiry_time <= runtime_.GetTime()) {
+    co_await SleepUntil((entries_.empty() ? runtime_.GetTime() : entries_.front().use_time) +
+                        limits_.idle_timeout);
+    while (!entries_.empty() &&
+           entries_.front().use_time + limits_.idle_timeout <= runtime_.GetTime()) {
       EraseEntry(entries_.begin());
     }
   }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <string>
 #include <unordered_map>
@@ -21,6 +22,9 @@ struct UploadLimits {
   // kNonBlockingPartBytes of its files, because the rest moves to the store.
   uint64_t max_bytes = uint64_t{128} << 20;
   std::chrono::milliseconds idle_timeout = std::chrono::hours(1);
+  // At a limit, a new upload displaces those that have been idle for this long. A transaction may
+  // wait as long for its admission, and its uploads are idle until then.
+  std::chrono::milliseconds displacement_idle_time = kDefaultTimeout;
   // Between two lookups of the outcome of an upload's unresolved operation.
   std::chrono::milliseconds lookup_interval = std::chrono::minutes(1);
 };
@@ -32,12 +36,15 @@ class UploadRegistry {
 
   UploadRegistry(Runtime& runtime, UploadLimits limits, CommitLookup find_commit = nullptr);
 
-  // Fails with kOverloaded at a limit.
+  // At a limit, displaces the least recently used idle uploads, since a client that has failed over
+  // or exited deletes none. Fails with kOverloaded if that does not suffice. `owner` names the
+  // credential, which displaces no upload of one that has a smaller share of the limits.
   Status Add(const std::string& upload_id, Upload upload, uint64_t part_bytes,
-             uint64_t manifest_bytes = 0);
+             uint64_t manifest_bytes = 0, const std::string& owner = {});
 
   // Until it is finished, an open upload counts as a large part. Fails like Add.
-  Status AddOpenUpload(const std::string& upload_id, std::shared_ptr<OpenUpload> open_upload);
+  Status AddOpenUpload(const std::string& upload_id, std::shared_ptr<OpenUpload> open_upload,
+                       const std::string& owner);
   // Has no effect unless the id is that of an open upload.
   void FinishOpenUpload(const std::string& upload_id, Upload upload, uint64_t part_bytes,
                         uint64_t manifest_bytes);
@@ -57,26 +64,38 @@ class UploadRegistry {
   size_t GetCount() const { return entries_.size(); }
 
  private:
+  struct Usage {
+    size_t upload_count = 0;
+    uint64_t counted_bytes = 0;
+  };
+  using UsageMap = std::map<std::string, Usage>;
+
   struct Entry {
     std::string upload_id;
     Upload upload;
+    UsageMap::iterator owner;
+    TimePoint use_time;
     uint64_t counted_bytes = 0;
-    TimePoint expiry_time;
     bool has_unresolved_operation = false;
     std::shared_ptr<OpenUpload> open_upload = nullptr;  // Set instead of `upload`.
   };
 
   // Returns null for an unknown id.
   Entry* RenewEntry(const std::string& upload_id);
+  void SetCountedBytes(Entry& entry, uint64_t counted_bytes);
   void EraseEntry(std::list<Entry>::iterator entry);
-  TimePoint GetExpiryTime() const { return runtime_.GetTime() + limits_.idle_timeout; }
+  // Returns the greater of its fractions of the two limits.
+  double GetShare(const Usage& usage) const;
+  // Returns false, and displaces nothing, unless an upload of `size_bytes` fits afterwards.
+  bool DisplaceIdleUploads(const std::string& owner, uint64_t size_bytes);
   Task<> ExpireUploads();
   Task<> RemoveCommittedUploads(CommitLookup find_commit);
 
   Runtime& runtime_;
   const UploadLimits limits_;
-  std::list<Entry> entries_;  // In the order of expiry.
+  std::list<Entry> entries_;  // In the order of `use_time`.
   std::unordered_map<std::string, std::list<Entry>::iterator> entries_by_id_;
+  UsageMap usage_by_owner_;  // Only the owners of an entry.
   uint64_t counted_bytes_ = 0;
   TaskScope tasks_{runtime_};
 };

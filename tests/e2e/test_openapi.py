@@ -1,7 +1,9 @@
 """docs/openapi.yml describes exactly what a node accepts and returns."""
 
+import http.client
 import json
 import re
+import socket
 import urllib.parse
 from pathlib import Path
 
@@ -187,3 +189,21 @@ def test_each_operation_returns_its_described_response(cluster, namespace):
     call("removePart", name="a")
     call("dropParts")
     assert client.called_names == set(OPERATIONS)
+
+
+def test_overloaded_reads_return_their_described_response(cluster, namespace):
+    address = urllib.parse.urlsplit(cluster.nodes[0].url)
+    for name in ("readChanges", "waitForOperation"):
+        operation = OPERATIONS[name]
+        arguments = {"operation_id": create_operation_id()} if name == "waitForOperation" else {}
+        path = operation["path"].format(namespace=namespace, **arguments)
+        # The node ends the wait of a client that has shut down its output.
+        with socket.create_connection((address.hostname, address.port)) as caller:
+            caller.sendall(f"GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
+            caller.shutdown(socket.SHUT_WR)
+            response = http.client.HTTPResponse(caller)
+            response.begin()
+            body = json.load(response)
+        assert (response.status, body["outcome"]) == (503, "unresolved")
+        described = operation["responses"].get("503", operation["responses"]["default"])
+        jsonschema.validate(body, described["content"]["application/json"]["schema"])

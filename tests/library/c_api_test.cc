@@ -142,6 +142,36 @@ TEST_F(CApiTest, AbortRefusesALaterTry) {
   EXPECT_STREQ(CommitMutation(put, id.text).reason, "aborted");
 }
 
+TEST_F(CApiTest, RejectsNullPointers) {
+  const DeedMutation drop{.type = "drop", .namespace_name = kNamespace};
+  DeedOutcome* outcome = nullptr;
+  DeedPartWriter* writer = nullptr;
+  DeedPart* part = nullptr;
+  EXPECT_EQ(DescribeError(deed_commit(nullptr, &drop, 1, nullptr, 0, &outcome)),
+            "invalid_argument: node must not be null");
+  const DeedAttributes attributes{.entries = nullptr, .count = 1};
+  const DeedMutation put{.type = "put",
+                         .namespace_name = kNamespace,
+                         .name = "a",
+                         .attributes = &attributes,
+                         .is_empty = true};
+  size_t size = 1;
+  for (const DeedError* error : {
+           deed_open_node(nullptr, nullptr),
+           deed_create_part_writer(nullptr, 0, &writer),
+           deed_begin_file(nullptr, "a"),
+           deed_append(CallFunction<DeedPartWriter>(deed_create_part_writer, node_, 0), nullptr, 1),
+           deed_commit(node_, nullptr, 1, nullptr, 0, &outcome),
+           deed_commit(node_, &drop, 1, nullptr, 0, nullptr),
+           deed_commit(node_, &put, 1, nullptr, 0, &outcome),
+           deed_resolve(nullptr, kNamespace, "a", nullptr, 0, &part),
+           deed_read(node_, nullptr, "a", 0, 0, nullptr, &size),
+           deed_release_view(nullptr, kNamespace, "a", 0),
+       }) {
+    EXPECT_THAT(DescribeError(error), testing::EndsWith("must not be null"));
+  }
+}
+
 TEST_F(CApiTest, RejectsAConditionThatTheMutationWouldIgnore) {
   const DeedMutation drop{.type = "drop", .namespace_name = kNamespace, .if_version = "1"};
   DeedOutcome* outcome = nullptr;

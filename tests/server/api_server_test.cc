@@ -253,6 +253,35 @@ TEST(UploadRegistryTest, EnforcesItsLimits) {
   });
 }
 
+TEST(UploadRegistryTest, DisplacesTheLeastRecentlyUsedIdleUpload) {
+  EventLoop loop;
+  loop.Invoke([&] {
+    UploadRegistry registry(loop, {.max_count = 3, .max_bytes = 30, .displacement_idle_time = 0ms});
+    const Upload used(nullptr, [](StagedUpload*) {});
+    EXPECT_TRUE(registry.Add("used", used, 10).ok());
+    EXPECT_TRUE(registry.Add("renewed", nullptr, 10).ok());
+    EXPECT_TRUE(registry.Add("idle", nullptr, 10).ok());
+    registry.Find("renewed");
+    EXPECT_EQ(registry.Add("large", nullptr, 21).code(), StatusCode::kOverloaded);
+    EXPECT_EQ(registry.GetCount(), 3);
+    EXPECT_TRUE(registry.Add("new", nullptr, 10).ok());
+    EXPECT_FALSE(registry.Remove("idle"));
+    EXPECT_TRUE(registry.Remove("used") && registry.Remove("renewed"));
+  });
+}
+
+TEST(UploadRegistryTest, DisplacesNoUploadOfAnOwnerWithASmallerShare) {
+  EventLoop loop;
+  loop.Invoke([&] {
+    UploadRegistry registry(loop, {.max_count = 4, .displacement_idle_time = 0ms});
+    EXPECT_TRUE(registry.Add("first", nullptr, 1, 0, "quiet").ok());
+    for (int index = 0; index < 10; ++index) {
+      EXPECT_TRUE(registry.Add(std::to_string(index), nullptr, 1, 0, "busy").ok());
+    }
+    EXPECT_TRUE(registry.Remove("first"));
+  });
+}
+
 TEST(UploadRegistryTest, ReleasesAnIdleUploadWithoutAnyFurtherCall) {
   EventLoop loop;
   loop.RunBlocking([&]() -> Task<> {
