@@ -41,8 +41,8 @@ pb::Version Draft::Bind(PartFields fields) {
   fields.term_nonce = static_cast<uint32_t>(view_.log.value);
   // S151: the parts that are bound after a copy get higher sequences than it has kept.
   const uint64_t kept_sequence = view_.has_provisional_indexes ? 0 : fields.sequence;
-  last_index_ = AdvanceIndex(view_.shard_number,
-                             std::max({last_index_, view_.reserved_index, kept_sequence}));
+  last_index_ = std::max(last_index_, kept_sequence);
+  last_index_ = AdvanceIndex(view_.shard_number, std::max(last_index_, view_.reserved_index));
   fields.index = last_index_;
   fields.bound_index = 0;
   Entry& entry = GetEntry(fields.name);
