@@ -322,8 +322,7 @@ Task<> CheckedViews::UndoDrop(std::chrono::milliseconds timeout) {
                     .to_namespace = {},
                     .before = drop.operation_id,
                     .prefix = drop.prefix,
-                    .timeout = timeout,
-                    .allows_empty = drop.versions.empty()},
+                    .timeout = timeout},
                    drop.versions, end_time);
 }
 

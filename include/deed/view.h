@@ -71,7 +71,9 @@ struct RestoreRequest {
   std::string prefix = {};
   std::string start_after = {};
   // If false, the request fails with kPreconditionFailed if `to_namespace` has a part that the
-  // state lacks. If true, such parts stay, and keep their names.
+  // state lacks. If true, such parts stay, and keep their names. In `namespace_name` itself, it
+  // then fails only for a part that such a part may have replaced, as by a merge, unless
+  // `restarts`.
   bool keeps_existing = false;
   bool is_dry_run = false;  // Only counts the parts of the state, and ignores `to_namespace`.
   std::chrono::milliseconds timeout = kDefaultTimeout;  // For each page and each transaction.
@@ -81,9 +83,6 @@ struct RestoreRequest {
   // For a caller that may send a request twice: any new id. Once a request with this id has
   // committed a transaction, the others only continue the restore, and never restart it.
   std::optional<OperationId> call_id = {};
-  // If false, the request fails with kNotFound if `prefix` is not empty and the state has no part
-  // with it, since that usually is a misspelling. A dry run and `start_after` imply true.
-  bool allows_empty = false;
 };
 
 struct RestoreReport {

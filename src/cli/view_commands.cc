@@ -64,6 +64,7 @@ struct RestoreArguments {
   RestoreRequest request;
   std::string operation_id;
   std::string time;
+  bool allows_empty = false;
 };
 
 Result<uint64_t> ParseTimeMs(const std::string& text) {
@@ -99,6 +100,12 @@ Result<ExitCode> RunRestore(const CommonOptions& options, const RestoreArguments
                         request.is_dry_run ? CreateReadClient(options) : CreateClient(options));
   SetSignalReport("the restore may be incomplete; repeat the command to continue it");
   DEED_ASSIGN_OR_RETURN(const Json report, client->Restore(request));
+  if (report["part_count"] == 0 && !request.prefix.empty() && !request.is_dry_run &&
+      !arguments.allows_empty) {
+    return MakeError(StatusCode::kNotFound,
+                     "the state has no part with prefix {}; pass --allow-empty to accept that",
+                     QuoteText(request.prefix));
+  }
   return PrintFields(options, report);
 }
 
@@ -123,8 +130,9 @@ void AddRestoreCommand(Program& program) {
   command.add_flag("--keep-existing", request.keeps_existing,
                    "Accept a target with other parts, which keep their names");
   command.add_flag("--restart", request.restarts,
-                   "Bind the parts again that were removed or merged after an earlier restore");
-  command.add_flag("--allow-empty", request.allows_empty, "Succeed even if no part has the prefix");
+                   "Also bind the parts that were merged, or removed after an earlier restore");
+  command.add_flag("--allow-empty", arguments->allows_empty,
+                   "Succeed even if no part has the prefix");
   command.add_flag("--dry-run", request.is_dry_run, "Only count the parts of the state");
 }
 

@@ -168,8 +168,7 @@ Result<RestoreRequest> DecodeRestore(const std::string& namespace_name, const Js
                          .start_after = fields.ReadOptional("start_after").value_or(""),
                          .keeps_existing = fields.ReadFlag("keep_existing"),
                          .is_dry_run = fields.ReadFlag("dry_run"),
-                         .restarts = fields.ReadFlag("restart"),
-                         .allows_empty = fields.ReadFlag("allow_empty")};
+                         .restarts = fields.ReadFlag("restart")};
   if (const Json* time_ms = fields.Find("time_ms", Json::value_t::number_unsigned)) {
     request.time_ms = time_ms->get<uint64_t>();
   }

@@ -55,8 +55,7 @@ Json EncodeRelease(const ViewRequest& request, bool was_open) {
 Json EncodeRestoreBody(const RestoreRequest& request) {
   Json json = {{"keep_existing", request.keeps_existing},
                {"dry_run", request.is_dry_run},
-               {"restart", request.restarts},
-               {"allow_empty", request.allows_empty}};
+               {"restart", request.restarts}};
   const std::string before = request.before ? request.before->ToString() : "";
   for (const auto& [key, value] : {std::pair("to_namespace", &request.to_namespace),
                                    {"before", &before},

@@ -22,6 +22,7 @@
 #include "service/prefix_index.h"
 #include "service/restore_copier.h"
 #include "service/restore_record.h"
+#include "service/restore_successors.h"
 #include "service/restore_target.h"
 
 namespace deed {
@@ -51,16 +52,6 @@ Status ValidateRevision(const std::string& pool_id, const RestoreRequest& reques
                      QuoteText(request.namespace_name));
   }
   return {};
-}
-
-// The state of `request` has no part with its prefix.
-Status CheckEmptySelection(const RestoreRequest& request) {
-  if (request.prefix.empty() || request.is_dry_run || request.allows_empty) {
-    return {};
-  }
-  return MakeError(StatusCode::kNotFound,
-                   "the state has no part with prefix {}; allow_empty (--allow-empty) accepts that",
-                   QuoteText(request.prefix));
 }
 
 // The parts of one page that the drops of a target cover.
@@ -94,6 +85,20 @@ class DroppedParts {
       latest_drops_;
 };
 
+// Returns the positions of a state, unless it is that of a time in a split namespace.
+std::optional<pb::DropFence> GetStateFence(const pb::RevisionToken& revision) {
+  if (revision.has_max_time_ms()) {
+    return std::nullopt;
+  }
+  pb::DropFence fence;
+  for (const pb::RevisionToken::Shard& shard : revision.shards()) {
+    const auto number = static_cast<int>(shard.id());
+    fence.mutable_indexes()->Resize(std::max(fence.indexes_size(), number + 1), 0);
+    fence.set_indexes(number, shard.position().index());
+  }
+  return fence;
+}
+
 class Restorer {
  public:
   Restorer(Runtime& runtime, NodeCore& core, const PartStager& stage_part, RestoreRequest request,
@@ -115,9 +120,6 @@ class Restorer {
     PartIterator source = ListSource(last_name_);
     do {
       DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await source.TakePage());
-      if (page.empty() && last_name_.empty() && !source.has_more_pages()) {
-        DEED_CO_RETURN_IF_ERROR(CheckEmptySelection(request_));
-      }
       if (request_.is_dry_run) {
         AdvanceOver(page);
         is_complete_ = !source.has_more_pages();
@@ -296,6 +298,8 @@ class Restorer {
     std::vector<AbsentPart> parts;
     std::vector<ExistingPart> pairs;
     std::vector<std::string> unrecorded_names;
+    std::vector<std::string> removed_names;  // Those of them that no drop has covered.
+    const std::optional<pb::DropFence> state_fence = GetStateFence(record_.run().revision());
     for (size_t index = 0; index < page.size(); ++index) {
       const PartInfo& part = page[index];
       DEED_CO_ASSIGN_OR_RETURN(const PartInfo* existing, co_await target.SeekTo(part.name));
@@ -314,15 +318,31 @@ class Restorer {
         parts.push_back({part});
         if (!is_restarted && !record_.run().restarts()) {
           unrecorded_names.push_back(part.name);
+          if (!state_fence || !dropped.IsDroppedSince(*state_fence, part)) {
+            removed_names.push_back(part.name);
+          }
         }
       } else if (record_.run().requires_processed_names()) {
         co_return MakeRemovedError(part.name);
       }
     }
     DEED_CO_RETURN_IF_ERROR(co_await CheckLegacyRecords(std::move(unrecorded_names)));
+    DEED_CO_RETURN_IF_ERROR(co_await CheckSuccessors(std::move(removed_names)));
     DEED_CO_RETURN_IF_ERROR(co_await CompareParts(core_, request_, pairs));
     DEED_CO_RETURN_IF_ERROR(co_await PrepareCopies(std::move(previous_parts), parts));
     co_return parts;
+  }
+
+  // Without `keeps_existing`, the check of the target has found any successor.
+  Task<Status> CheckSuccessors(std::vector<std::string> removed_names) {
+    if (removed_names.empty() || !request_.keeps_existing ||
+        request_.namespace_name != request_.to_namespace) {
+      co_return Status();
+    }
+    if (!successors_) {
+      successors_.emplace(runtime_, core_, request_, report_.revision);
+    }
+    co_return co_await successors_->CheckAbsentNames(std::move(removed_names));
   }
 
   // Version 0.4 kept no history of drops, so an absent name is not known to be merged.
@@ -487,6 +507,7 @@ class Restorer {
   RestoreCopier copier_;
   RestoreRecord record_{runtime_, core_, request_};
   LegacyRestoreRecords legacy_;
+  std::optional<SuccessorCheck> successors_;
   ShardDrops drops_;           // Of the target.
   pb::DropFence start_fence_;  // Its positions at the start of this request.
   std::optional<std::pair<Backoff, TimePoint>> conflicts_;  // Those since the last progress.

@@ -4,7 +4,7 @@ import os
 
 import pytest
 from client_fixtures import create_client, expect_committed
-from deedstore import Concatenate, DeedError, Drop, NotFoundError, Remove, Source
+from deedstore import Concatenate, DeedError, Drop, Remove, Source
 
 
 @pytest.mark.parametrize("sizes", [(3, 5, 1), (5 << 20, 100, 1 << 20), (4 << 20, 9 << 20, 7)])
@@ -33,13 +33,11 @@ def test_command_fails_if_its_prefix_selects_no_part(cluster, namespace):
     cluster.run_deed(*command, "--allow-empty")
 
 
-def test_client_fails_if_its_prefix_selects_no_part(cluster, namespace):
+def test_client_succeeds_if_its_prefix_selects_no_part(cluster, namespace):
     client = create_client(cluster.nodes[0].url)
     expect_committed(client.publish(namespace, "part", {"data": b"1"}))
     options = {"revision": client.get_revision(namespace), "prefix": "other"}
-    with pytest.raises(NotFoundError, match="allow_empty"):
-        client.restore(namespace, namespace, **options)
-    assert client.restore(namespace, namespace, **options, allow_empty=True).part_count == 0
+    assert client.restore(namespace, namespace, **options).part_count == 0
 
 
 def test_finished_restore_binds_a_removed_name_only_with_restart(cluster, namespace):
@@ -58,3 +56,18 @@ def test_finished_restore_binds_a_removed_name_only_with_restart(cluster, namesp
     expect_committed(client.commit([Remove(namespace, "b")]))
     cluster.run_deed("restore", namespace, "--before", drop_id, "--to", namespace, "--restart")
     assert [part.name for part in client.list_parts(namespace)] == ["a", "b"]
+
+
+def test_undo_of_a_merge_binds_its_sources_only_without_its_output(cluster, namespace):
+    client = create_client(cluster.nodes[0].url)
+    for name in "ab":
+        expect_committed(client.publish(namespace, name, {"data": b"1"}))
+    sources = [Source("a"), Source("b")]
+    merge_id = expect_committed(client.commit([Concatenate(namespace, sources, "ab")])).operation_id
+    expect_committed(client.publish(namespace, "c", {"data": b"1"}))
+    command = ("restore", namespace, "--before", merge_id, "--to", namespace, "--keep-existing")
+    assert b"--restart" in cluster.run_deed(*command, exit_code=1).stderr
+    assert [part.name for part in client.list_parts(namespace)] == ["ab", "c"]
+    expect_committed(client.commit([Remove(namespace, "ab")]))
+    cluster.run_deed(*command)
+    assert [part.name for part in client.list_parts(namespace)] == ["a", "b", "c"]

@@ -13,11 +13,6 @@ from read_checks import ReadChecks
 from recorder import UnsettledError, get_versions
 
 
-def get_empty_option(prefix, expected_parts):
-    """Returns the field that a restore needs if `prefix` selects no part."""
-    return {"allow_empty": True} if prefix and not expected_parts else {}
-
-
 class RestoreChecks(ReadChecks):
     async def open_view(self):
         namespace, lease_s = random.choice(self.namespaces), random.choice([3, 25, 60])
@@ -109,17 +104,13 @@ class RestoreChecks(ReadChecks):
             } | {"revision": reply.json["revision"], "start_after": reply.json["next_start_after"]}
 
     async def restore_copy(self, namespace, selector, prefix, expected, valid_until):
-        if get_empty_option(prefix, expected) and not self.recorder.should_use_new_call(1):
-            return
         recorder, target = (
             self.recorder,
             f"{random.choice('az')}restore{next(self.recorder.serial)}",
         )
         reply = await self.send_restore(
             namespace,
-            selector
-            | {"to_namespace": target, "prefix": prefix or None}
-            | get_empty_option(prefix, expected),
+            selector | {"to_namespace": target, "prefix": prefix or None},
         )
         recorder.counts[f"restore {next(iter(selector))} {reply.status}"] += 1
         if reply.status == 200:
@@ -219,7 +210,6 @@ class RestoreChecks(ReadChecks):
                 "to_namespace": namespace,
                 "prefix": prefix or None,
                 "keep_existing": True,
-                **get_empty_option(prefix, expected),
             },
         )
         recorder.counts[f"undo {reply.status}"] += 1

@@ -251,10 +251,41 @@ TEST_F(RestoreTest, UndoOfADropThatRemovedNothingBindsNothing) {
   MergeFirstParts();
   EXPECT_EQ(Restore(request).code(), StatusCode::kInvalidArgument);
   request.prefix = "absent";
-  EXPECT_EQ(Restore(request).code(), StatusCode::kNotFound);
-  request.allows_empty = true;
   EXPECT_TRUE(Restore(request).ok());
   EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("merged"));
+}
+
+TEST_F(RestoreTest, UndoOfARemovalBindsNoSourceOfALaterMerge) {
+  RestoreRequest request = FillAndDrop(4);
+  ASSERT_TRUE(Restore(request).ok());
+  request.before = CommitMutations({Remove{"t", GetName(2)}, Remove{"t", GetName(3)}});
+  MergeFirstParts();
+  CommitMutations({Rename{"t", "merged", "moved"}});
+  EXPECT_THAT(Restore(request).status().message(), HasSubstr("\"moved\" has replaced it"));
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("moved"));
+  request.prefix = GetName(2);
+  ASSERT_TRUE(Restore(request).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("moved", GetName(2)));
+  request.prefix = "";
+  request.restarts = true;
+  ASSERT_TRUE(Restore(request).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(5));
+}
+
+TEST_F(RestoreTest, StateOlderThanTheFeedIsNotRestoredBesideNewerParts) {
+  ASSERT_TRUE(Restore(FillAndDrop(3)).ok());
+  const Result<View> view = GetNode().Run(GetNode().core().OpenView({"t", 120min}));
+  ASSERT_TRUE(view.ok());
+  MergeFirstParts();
+  RunFor(30min);
+  const RestoreRequest request{.namespace_name = "t",
+                               .to_namespace = "t",
+                               .revision = view->revision,
+                               .keeps_existing = true};
+  EXPECT_EQ(Restore(request).code(), StatusCode::kPreconditionFailed);
+  CommitMutations({Remove{"t", "merged"}});
+  ASSERT_TRUE(Restore(request).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(3));
 }
 
 TEST_F(RestoreTest, DropOfOtherNamesDoesNotEndARestore) {
@@ -606,6 +637,19 @@ TEST_F(SplitRestoreTest, HasTheExactStateBeforeEachOperationWithEqualClocks) {
   Split();
   RunFor(20s);
   EXPECT_EQ(CountExactStates(20), 20);
+}
+
+TEST_F(SplitRestoreTest, UndoOfAMergeBindsNoSourceBesideItsOutput) {
+  Split();
+  RunFor(20s);
+  CommitMutations({CreatePut(GetNode(), "t", "p0")});
+  const RestoreRequest request{
+      .namespace_name = "t",
+      .to_namespace = "t",
+      .before = CommitMutations({Remove{"t", "p0"}, CreatePut(GetNode(), "t", "merged")}),
+      .prefix = "p",
+      .keeps_existing = true};
+  EXPECT_THAT(Restore(request).status().message(), HasSubstr("may duplicate its rows"));
 }
 
 TEST_F(SplitRestoreTest, ConcurrentRequestsBesideAWriterShareOneRevision) {

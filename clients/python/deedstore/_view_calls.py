@@ -131,13 +131,11 @@ class ViewCalls:
         keep_existing: bool = False,
         dry_run: bool = False,
         restart: bool = False,
-        allow_empty: bool = False,
     ) -> RestoreReport:
         """Restores the state before an operation id, at a time, or of a revision.
 
         An exception may leave some parts restored. Repeat the call to continue. Only with
-        `restart` does a repetition bind a restored name again. A `prefix` that selects no part
-        raises NotFoundError, unless `allow_empty` is set.
+        `restart` does a repetition bind a restored name again.
         """
         fields: dict[str, Any] = {
             "to_namespace": to_namespace,
@@ -145,8 +143,6 @@ class ViewCalls:
             "keep_existing": keep_existing,
             "dry_run": dry_run,
         }
-        if allow_empty:
-            fields["allow_empty"] = True
         time_ms = None if at is None else int(1000 * at.timestamp())
         position: dict[str, Any] = {"before": before, "time_ms": time_ms, "revision": revision}
         if restart:

@@ -1,0 +1,44 @@
+// Keeps a restore into its own namespace from binding a part beside its successor, which would
+// duplicate its rows. A *successor* is a name that was bound by the transaction that removed
+// the part, as by a merge or a rename, or a successor of that name.
+#pragma once
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "deed/changes.h"
+#include "deed/view.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+class NodeCore;
+
+class SuccessorCheck {
+ public:
+  // `core` and `request` must outlive the check. `revision` is that of the restored state.
+  SuccessorCheck(Runtime& runtime, NodeCore& core, const RestoreRequest& request,
+                 std::string revision)
+      : runtime_(runtime), core_(core), request_(request), state_revision_(std::move(revision)) {}
+
+  // `names` are those of parts of the state that a listing of the namespace has lacked. Fails with
+  // kPreconditionFailed if the namespace may have a successor of one of them.
+  Task<Status> CheckAbsentNames(std::vector<std::string> names);
+
+ private:
+  // Returns false if the feed has no further change.
+  Task<Result<bool>> ReadNextChanges();
+  // Without the feed, any part that the state lacks may be a successor.
+  Task<Status> RequireNoOtherParts(const std::string& absent_name);
+
+  Runtime& runtime_;
+  NodeCore& core_;
+  const RestoreRequest& request_;
+  const std::string state_revision_;
+  std::string feed_revision_ = state_revision_;
+  std::vector<ChangeEntry> removals_;  // Up to `feed_revision_`, in order.
+};
+
+}  // namespace deed
