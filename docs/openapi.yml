@@ -909,7 +909,6 @@ components:
         keep_existing: {type: boolean}
         dry_run: {type: boolean}
         restart: {type: boolean}
-        allow_empty: {type: boolean}
     RestoreReport:
       type: object
       description: While truncated, repeat the request with next_start_after as start_after.

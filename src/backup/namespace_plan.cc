@@ -145,6 +145,7 @@ class NamespacePlanner {
          .version = std::move(info.version),
          .version_digest = std::move(digest),
          .size = info.size,
+         .sequence = info.sequence,
          .replaced_version = stored != nullptr ? std::optional(stored->version) : std::nullopt});
   }
 

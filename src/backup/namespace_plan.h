@@ -17,6 +17,7 @@ struct AddedPart {
   std::string version;
   std::string version_digest;  // Binary. It identifies the version within the source's pool.
   uint64_t size = 0;
+  uint64_t sequence = 0;
   uint64_t manifest_bytes = 0;  // Of its copy. It is set when the part is staged.
   std::optional<std::string> replaced_version = {};  // In the destination.
 };

@@ -80,7 +80,8 @@ std::vector<Batch> CreateChanges(const NamespacePlan& plan, const std::string& n
     const Clone clone{.namespace_name = kBackupNamespace,
                       .name = GetStagedName(part.version_digest),
                       .to_name = part.name,
-                      .to_namespace = namespace_name};
+                      .to_namespace = namespace_name,
+                      .sequence = part.sequence};
     AddToBatches({.mutations = {clone},
                   .manifest_bytes = part.manifest_bytes + part.name.size(),
                   .stored_bytes = CountStoredBytes(clone)},

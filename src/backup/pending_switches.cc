@@ -34,11 +34,9 @@ Json EncodeMutation(const Mutation& mutation) {
             {"if_version", EncodeOptionalText(remove->if_version.value_or(""))}};
   }
   if (const auto* clone = std::get_if<Clone>(&mutation)) {
-    return {{"type", "clone"},
-            {"namespace", clone->namespace_name},
-            {"name", clone->name},
-            {"to_namespace", clone->to_namespace},
-            {"to_name", clone->to_name}};
+    return {{"type", "clone"},           {"namespace", clone->namespace_name},
+            {"name", clone->name},       {"to_namespace", clone->to_namespace},
+            {"to_name", clone->to_name}, {"sequence", clone->sequence}};
   }
   if (const auto* drop = std::get_if<Drop>(&mutation)) {
     return {{"type", "drop"},

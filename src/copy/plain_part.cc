@@ -21,7 +21,8 @@ PlainPart DescribePlainPart(const Part& part) {
                   .has_chunks = true,
                   .attributes = part.attributes,
                   .version = part.info.version,
-                  .ttl_ms = part.info.ttl_ms};
+                  .ttl_ms = part.info.ttl_ms,
+                  .sequence = part.info.sequence};
   for (const pb::File& stored : part.locations->files.files()) {
     PlainFile& file = plain.files.emplace_back(stored.path());
     for (const pb::Extent& extent : stored.extents()) {

@@ -45,6 +45,7 @@ struct PlainPart {
   Attributes attributes = {};
   std::string version = {};  // In the pool, if it is known.
   uint64_t ttl_ms = 0;
+  uint64_t sequence = 0;  // In the pool, if it is known.
 };
 
 // Returns the files of `part` with the hashes of its manifest. The location is its name.

@@ -38,7 +38,8 @@ Result<PlainPart> DecodePart(const Json& line, const std::string& export_id) {
                  .is_file = line.at("is_file"),
                  .has_chunks = true,
                  .version = line.at("version"),
-                 .ttl_ms = line.value("ttl_ms", uint64_t{0})};
+                 .ttl_ms = line.value("ttl_ms", uint64_t{0}),
+                 .sequence = line.value("sequence", uint64_t{0})};
   DEED_RETURN_IF_ERROR(ValidateFilePath(part.location));
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
   part.attributes = DecodeAttributes(line.at("attributes")).value();
@@ -134,6 +135,9 @@ std::string FormatIndexLine(const PlainPart& part, const std::string& export_id)
                {"files", std::move(files)}};
   if (part.ttl_ms != 0) {
     line["ttl_ms"] = part.ttl_ms;
+  }
+  if (part.sequence != 0) {
+    line["sequence"] = part.sequence;
   }
   return FormatLine(std::move(line), export_id);
 }

@@ -205,7 +205,8 @@ Task<Result<Put>> PartImporter::UploadPart(const PlainPart& part) const {
   PartUploader uploader(node_);
   Put put{.namespace_name = options_.namespace_name,
           .name = part.name,
-          .ttl = std::chrono::milliseconds(part.ttl_ms)};
+          .ttl = std::chrono::milliseconds(part.ttl_ms),
+          .sequence = part.sequence};
   if (options_.verifies) {
     const auto first_digest = std::make_shared<DigestSink>();
     const auto second_digest = std::make_shared<DigestSink>();

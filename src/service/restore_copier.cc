@@ -89,14 +89,16 @@ Mutation RestoreCopier::CreateMutation(const AbsentPart& part) const {
                .upload = part.upload,
                .attributes = part.attributes,
                .ignore_existing = request_.keeps_existing,
-               .ttl = std::chrono::milliseconds(part.info.ttl_ms)};
+               .ttl = std::chrono::milliseconds(part.info.ttl_ms),
+               .sequence = part.info.sequence};
   }
   return Clone{.namespace_name = request_.namespace_name,
                .name = part.info.name,
                .to_name = part.info.name,
                .to_namespace = request_.to_namespace,
                .version = part.info.version,
-               .ignore_existing = request_.keeps_existing};
+               .ignore_existing = request_.keeps_existing,
+               .sequence = part.info.sequence};
 }
 
 }  // namespace deed

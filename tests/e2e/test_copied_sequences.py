@@ -1,0 +1,46 @@
+"""A restore, a backup and the import of an export keep the sequences of their source."""
+
+import pytest
+from migration import publish_parts, run_json
+
+
+def list_sequences(pool, namespace, *options):
+    parts = run_json(pool, "ls", namespace, *options)["parts"]
+    return {part["name"]: part["sequence"] for part in parts}
+
+
+def publish_in_descending_order(cluster, namespace):
+    publish_parts(cluster.nodes[0], namespace, {name: {"f": name.encode()} for name in "cba"})
+    sequences = list_sequences(cluster, namespace)
+    assert sequences["c"] < sequences["b"] < sequences["a"]
+    return sequences
+
+
+# The restore clones dropped parts, and uploads removed ones again.
+@pytest.mark.parametrize("is_drop", [True, False])
+def test_restore_keeps_sequences(cluster, namespace, is_drop):
+    expected = publish_in_descending_order(cluster, namespace)
+    removals = [{"type": "remove", "name": name} for name in expected]
+    mutations = [{"type": "drop"}] if is_drop else removals
+    outcome = cluster.nodes[0].commit(*(each | {"namespace": namespace} for each in mutations))
+    operation_id = outcome.expect(200).json["operation_id"]
+    for target in (namespace, namespace + ".copy"):
+        report = run_json(cluster, "restore", namespace, "--before", operation_id, "--to", target)
+        assert report["copied_part_count"] == (0 if is_drop else 3)
+        assert list_sequences(cluster, target) == expected
+
+
+def test_import_of_an_export_keeps_sequences(cluster, namespace, tmp_path):
+    expected, target = publish_in_descending_order(cluster, namespace), namespace + ".copy"
+    cluster.run_deed("export", namespace, tmp_path / "export")
+    cluster.run_deed("import", target, tmp_path / "export")
+    assert list_sequences(cluster, target) == expected
+    publish_parts(cluster.nodes[0], target, {"later": {}})
+    assert list_sequences(cluster, target)["later"] > max(expected.values())
+
+
+def test_backup_keeps_sequences(cluster, namespace):
+    expected = publish_in_descending_order(cluster, namespace)
+    url = f"s3://deed/backup-of-{namespace}"
+    cluster.run_deed("backup", "--to", url, "--prefix", namespace)
+    assert list_sequences(cluster, namespace, "--pool", url) == expected
