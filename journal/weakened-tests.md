@@ -191,3 +191,4 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `StandingTransitDelayHalvesTheCredits` and `NetworkDelayTest.RisesOnlyWithSeveralSlowPeersAndFades` are deleted | Their mechanisms are deleted | See [flow-control.md](flow-control.md). |
 | `RepeatBudgetTest` and `RetryBudgetTest` are now `LinkMonitorTest` and `RedundancyBudgetTest` | Equal | They apply the same limits to the classes that replace those budgets. |
 | `HedgedProofCombinesTheRepliesOfItsRounds` is now `ProofCombinesTheRepliesOfLaterRounds` | Equal, not reviewed yet | Proofs are no longer hedged, so a second read starts the second round. The assertions are the same. |
+| No test passes `allow_empty` to a restore, and the client's restore of an empty prefix must succeed | Follows the manual | That is the behavior of 0.4.0 again. The history checker sends these restores beside an older node too. |
