@@ -27,6 +27,7 @@ from .mutations import (
     Source,
     Upload,
 )
+from .open_upload import OpenUpload
 from .operation_ids import create_aligned_id, create_operation_id, create_transaction_id
 from .outcomes import BoundName, Committed, Evidence, Outcome, Refused, Unresolved
 from .parts import CommonPrefix, FileRange, Part, PartInfo
@@ -52,6 +53,7 @@ __all__ = [
     "InvalidRequestError",
     "Mutation",
     "NotFoundError",
+    "OpenUpload",
     "Outcome",
     "Part",
     "PartInfo",

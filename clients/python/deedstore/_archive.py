@@ -14,8 +14,8 @@ Content = bytes | bytearray | memoryview | os.PathLike[str]
 Files = str | os.PathLike[str] | Mapping[str, Content]
 """A directory, or the bytes or the local file of each path."""
 
-_BUFFER_TYPES = (bytes, bytearray, memoryview)
-_PIECE_BYTES = 1 << 20
+BUFFER_TYPES = (bytes, bytearray, memoryview)
+PIECE_BYTES = 1 << 20
 _END_MARKER = bytes(2 * tarfile.BLOCKSIZE)
 _INVALID_COMPONENTS = frozenset(("", ".", ".."))
 
@@ -62,7 +62,7 @@ def _list_directory(directory: str | os.PathLike[str], prefix: str) -> Iterator[
 
 
 def _get_size(path: str, content: Content) -> int:
-    if isinstance(content, _BUFFER_TYPES):
+    if isinstance(content, BUFFER_TYPES):
         return memoryview(content).nbytes
     if not isinstance(content, os.PathLike):
         type_name = type(content).__name__
@@ -74,21 +74,21 @@ def _get_size(path: str, content: Content) -> int:
 
 
 def _read_content(content: Content, size: int) -> Iterable[bytes | memoryview]:
-    if not isinstance(content, _BUFFER_TYPES):
+    if not isinstance(content, BUFFER_TYPES):
         return _read_file(content, size)
     if memoryview(content).nbytes != size:
         raise create_error("invalid_argument", "the size of a bytearray changed during the upload")
     if size == 0:
         return ()
     view = memoryview(content).cast("B")
-    if size <= _PIECE_BYTES:
+    if size <= PIECE_BYTES:
         return (view,)
-    return (view[start : start + _PIECE_BYTES] for start in range(0, size, _PIECE_BYTES))
+    return (view[start : start + PIECE_BYTES] for start in range(0, size, PIECE_BYTES))
 
 
 def _read_file(local_path: os.PathLike[str], size: int) -> Iterator[bytes]:
     with open(local_path, "rb", buffering=0) as file:
-        while size > 0 and (piece := file.read(min(size, _PIECE_BYTES))):
+        while size > 0 and (piece := file.read(min(size, PIECE_BYTES))):
             size -= len(piece)
             yield piece
         if size > 0 or file.read(1):
@@ -142,7 +142,7 @@ class Archive:
             for piece in _read_content(content, size):
                 if isinstance(content, os.PathLike):
                     checksum = zlib.crc32(piece, checksum)
-                if len(piece) < _PIECE_BYTES:
+                if len(piece) < PIECE_BYTES:
                     pending += piece
                     continue
                 yield bytes(pending)
@@ -150,7 +150,7 @@ class Archive:
                 pending.clear()
             checksums.append(checksum)
             pending += bytes(-size % tarfile.BLOCKSIZE)
-            if len(pending) >= _PIECE_BYTES:
+            if len(pending) >= PIECE_BYTES:
                 yield bytes(pending)
                 pending.clear()
         # The node commits nothing without the end marker.

@@ -8,7 +8,7 @@ import socket
 import ssl
 import threading
 import urllib.parse
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -40,12 +40,20 @@ class Request:
     path: str
     query: Mapping[str, str | int | None] = field(default_factory=dict)
     headers: Mapping[str, str] = field(default_factory=dict)
-    body: bytes | Body = b""
+    body: bytes | Body | Iterator[bytes | bytearray | memoryview] = b""
+    """An iterator is sent in chunks."""
 
 
 def format_path(namespace: str, *segments: str) -> str:
     encoded = (urllib.parse.quote(segment, safe="") for segment in (namespace, *segments))
     return "/v1/namespaces/" + "/".join(encoded)
+
+
+def _encode_chunks(pieces: Iterator[bytes | bytearray | memoryview]) -> Iterator[bytes]:
+    for piece in pieces:
+        if size := memoryview(piece).nbytes:  # An empty chunk would end the body.
+            yield b"%x\r\n%b\r\n" % (size, piece)
+    yield b"0\r\n\r\n"
 
 
 @contextlib.contextmanager
@@ -165,12 +173,19 @@ class NodeConnections:
             query.setdefault("timeout_ms", round(timeout_s * 1000))
         target = f"{request.path}?{urllib.parse.urlencode(query)}" if query else request.path
         connection.putrequest(request.method, target)
-        headers = {**self._headers, **request.headers, "Content-Length": str(len(request.body))}
+        headers = {**self._headers, **request.headers}
+        pieces: Iterable[bytes | memoryview]
+        if isinstance(request.body, Iterator):
+            headers["Transfer-Encoding"] = "chunked"
+            pieces = _encode_chunks(request.body)
+        else:
+            headers["Content-Length"] = str(len(request.body))
+            pieces = [request.body] if isinstance(request.body, bytes) else request.body
         for name, value in headers.items():
             connection.putheader(name, value)
         with _convert_socket_errors():
             connection.endheaders()
-        for piece in [request.body] if isinstance(request.body, bytes) else request.body:
+        for piece in pieces:
             with _convert_socket_errors():
                 try:
                     # The timeout of sendall would bound the whole piece instead of each wait.

@@ -61,6 +61,12 @@ class Failover:
         limited.try_timeout_s = min(self.try_timeout_s, timeout_s)
         return limited
 
+    def limit_to_node(self, url: str) -> "Failover":
+        """Returns a Failover that sends all tries to one of the nodes."""
+        if url not in self.nodes:
+            raise ValueError(f"{url!r} is not among the client's URLs")
+        return Failover([self.nodes[url]], self._timeout_s, self.try_timeout_s)
+
     def call(self, run_try: Callable[[Try], T]) -> T:
         """Retries a call that changes nothing."""
         failures = {}

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from ._archive import Archive
 from ._connection import NodeError, Request, format_path
 from ._failover import Try
-from .errors import DeedError
+from .errors import DeedError, create_error
 from .mutations import Mutation, Upload, encode_mutation, get_home_namespace, get_upload
 from .outcomes import Outcome, Unresolved
 
@@ -29,13 +29,34 @@ def release_uploads(current: Try, namespace: str, upload_ids: Iterable[str]) -> 
                 current.request_result(request, dict)
 
 
+def _get_open_upload_id(upload: Upload) -> str:
+    if upload.upload_id is None:
+        raise create_error("invalid_argument", "the upload is released, or is of another process")
+    return upload.upload_id
+
+
 class Transaction:
     def __init__(self, mutations: Sequence[Mutation], operation_id: str) -> None:
         self.home_namespace = get_home_namespace(mutations)
         self._operation_id = operation_id
         self._mutations = [(mutation, get_upload(mutation)) for mutation in mutations]
         self._uploads = list(dict.fromkeys(upload for _, upload in self._mutations if upload))
+        # No try releases these, since the caller may repeat the transaction.
+        self._open_upload_ids = {
+            upload: _get_open_upload_id(upload)
+            for upload in self._uploads
+            if upload.archive is None
+        }
         self._abandoned_uploads: list[tuple[Try, list[str]]] = []
+
+    def get_required_url(self) -> str | None:
+        """Returns the node with the open uploads, which no other node can get."""
+        urls = {upload.node_url for upload in self._uploads if upload.archive is None}
+        if len(urls) > 1:
+            raise create_error(
+                "invalid_argument", "the open uploads of a transaction must have one node_url"
+            )
+        return next(iter(urls), None)
 
     def get_staging_url(self) -> str | None:
         """Returns the node that already has an upload."""
@@ -44,7 +65,7 @@ class Transaction:
     def run_try(self, current: Try) -> Outcome:
         upload_ids = self._stage_uploads(current)
         try:
-            outcome = self._send_mutations(current, upload_ids)
+            outcome = self._send_mutations(current, upload_ids | self._open_upload_ids)
         except NodeError:
             # The request may still arrive, and an unknown upload would refuse the operation id.
             self._abandoned_uploads.append((current, list(upload_ids.values())))
@@ -69,6 +90,8 @@ class Transaction:
         upload_ids: dict[Upload, str] = {}  # No other try or thread uses these.
         try:
             for upload in self._uploads:
+                if upload.archive is None:
+                    continue
                 upload_ids[upload] = upload.take_upload_id(current.node.url) or stage_archive(
                     current, self.home_namespace, upload.archive
                 )

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import io
+import operator
 import os
 import ssl
 import time
@@ -24,6 +25,7 @@ from ._view_calls import ViewCalls
 from .changes import ChangePage, request_changes
 from .errors import DeedError, create_error
 from .mutations import Mutation, Put, Upload, get_home_namespace
+from .open_upload import OpenUpload
 from .operation_ids import create_transaction_id
 from .outcomes import Committed, Outcome
 from .parts import CommonPrefix, FileRange, Part, PartInfo
@@ -122,7 +124,9 @@ class Client(ViewCalls):
             self.create_transaction_id(mutations) if operation_id is None else operation_id
         )
         transaction = Transaction(mutations, operation_id)
-        outcome = self._failover.mutate(
+        url = transaction.get_required_url()
+        failover = self._failover if url is None else self._failover.limit_to_node(url)
+        outcome = failover.mutate(
             transaction.run_try,
             operation_id,
             transaction.home_namespace,
@@ -144,6 +148,20 @@ class Client(ViewCalls):
             return Upload(archive, current.node.url, upload_id, namespace)
 
         return self._failover.call(run_try)
+
+    def open_upload(self, *, namespace: str = "_", node_url: str | None = None) -> OpenUpload:
+        """Starts a part whose files are sent one by one, also at once and without known sizes.
+
+        The open uploads of one transaction need the same `node_url`. See `stage` for `namespace`.
+        """
+        request = Request("POST", format_path(namespace, "open-uploads"))
+
+        def run_try(current: Try) -> OpenUpload:
+            upload_id: str = current.request_result(request, operator.itemgetter("upload_id"))
+            return OpenUpload(self._failover, current.node.url, namespace, upload_id)
+
+        failover = self._failover if node_url is None else self._failover.limit_to_node(node_url)
+        return failover.call(run_try)
 
     def release(self, upload: Upload) -> None:
         """Frees an upload that will not be committed."""

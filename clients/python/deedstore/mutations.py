@@ -14,11 +14,12 @@ class Upload:
     """Files that `Client.stage` has sent to one node.
 
     A commit consumes the staged copy, so only one try gets it. Every other sends the files again.
+    That of an `OpenUpload` has no `archive`, so all tries use the staged copy.
     """
 
     def __init__(
         self,
-        archive: Archive,
+        archive: Archive | None,
         node_url: str | None = None,
         upload_id: str | None = None,
         namespace: str = "_",
