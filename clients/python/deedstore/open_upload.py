@@ -50,6 +50,7 @@ class OpenUpload:
         if isinstance(content, str):
             raise TypeError(f"the content of {path!r} must be binary, not str")
         target = format_path(self._namespace, "uploads", self._upload_id, "files", path)
+        body: bytes | Iterator[Buffer]
         body = bytes(content) if isinstance(content, BUFFER_TYPES) else _iterate_pieces(content)
 
         def send_file(current: Try) -> int:
