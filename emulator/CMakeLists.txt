@@ -1,6 +1,6 @@
 add_subdirectory(model)
 
-deed_add_layer(emulator deed_s3_server deed_store_model nlohmann_json::nlohmann_json)
+deed_add_layer(emulator deed_format deed_s3_server deed_store_model nlohmann_json::nlohmann_json)
 
 add_executable(deed-emulator main.cc)
 target_link_libraries(deed-emulator PRIVATE deed_emulator CLI11::CLI11)

@@ -160,7 +160,8 @@ Result<Json> GetStatistics(StoreModel& model, std::string prefix) {
   return json;
 }
 
-Task<Result<Json>> DispatchRequest(StoreModel& model, HttpExchange& exchange) {
+Task<Result<Json>> DispatchRequest(StoreModel& model, SyntheticBlobs* blobs,
+                                   HttpExchange& exchange) {
   const HttpRequestHead& head = exchange.GetRequest();
   DEED_CO_ASSIGN_OR_RETURN(const RequestTarget target, ParseRequestTarget(head.target));
   const std::string_view endpoint = target.segments.size() == 2 ? target.segments[1].c_str() : "";
@@ -179,9 +180,17 @@ Task<Result<Json>> DispatchRequest(StoreModel& model, HttpExchange& exchange) {
     model.limiter().SetLimits(limits);
     co_return Json::object();
   }
-  co_return Status(
-      StatusCode::kNotFound,
-      "the endpoints are PUT /_emulator/faults, PUT /_emulator/limits and GET /_emulator/stats");
+  if (head.method == "PUT" && endpoint == "synthetic-blobs") {
+    if (blobs == nullptr) {
+      co_return Status(StatusCode::kInvalidArgument, "the emulator has no --synthetic-blobs");
+    }
+    DEED_CO_RETURN_IF_ERROR((co_await exchange.ReadBody(kMaxBodyBytes)).status());
+    blobs->CreateBlobs();
+    co_return Json::object();
+  }
+  co_return Status(StatusCode::kNotFound,
+                   "the endpoints are PUT /_emulator/faults, PUT /_emulator/limits, "
+                   "PUT /_emulator/synthetic-blobs and GET /_emulator/stats");
 }
 
 HttpResponse MakeJsonResponse(int status, const Json& json) {
@@ -232,15 +241,16 @@ Result<RequestLimits> ParseRequestLimits(std::string_view text) {
   return limits;
 }
 
-Task<> ServeControlRequest(StoreModel& model, const std::optional<std::string>& token,
-                           HttpExchange& exchange) {
+Task<> ServeControlRequest(StoreModel& model, SyntheticBlobs* blobs,
+                           const std::optional<std::string>& token, HttpExchange& exchange) {
   const auto authorization = FindHeader(exchange.GetRequest().headers, "Authorization");
   HttpResponse response;
   if (token && !AreSecretsEqual(authorization.value_or(""), "Bearer " + *token)) {
     response =
         MakeJsonResponse(401, {{"error", "Authorization must be \"Bearer SECRET_ACCESS_KEY\""}});
     response.headers.emplace_back("WWW-Authenticate", "Bearer");
-  } else if (const Result<Json> result = co_await DispatchRequest(model, exchange); result.ok()) {
+  } else if (const Result<Json> result = co_await DispatchRequest(model, blobs, exchange);
+             result.ok()) {
     response = MakeJsonResponse(200, *result);
   } else {
     response = MakeJsonResponse(result.code() == StatusCode::kNotFound ? 404 : 400,

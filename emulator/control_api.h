@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "emulator/model/store_model.h"
+#include "emulator/synthetic_blobs.h"
 #include "net/http_server.h"
 
 namespace deed {
@@ -19,8 +20,8 @@ Result<std::vector<FaultSettings>> ParseFaultRules(std::string_view json_text);
 // Parses a JSON object of request limits, or "s3" for kS3RequestLimits.
 Result<RequestLimits> ParseRequestLimits(std::string_view text);
 
-// Requires "Authorization: Bearer `token`" if `token` is set.
-Task<> ServeControlRequest(StoreModel& model, const std::optional<std::string>& token,
-                           HttpExchange& exchange);
+// Requires "Authorization: Bearer `token`" if `token` is set. `blobs` may be null.
+Task<> ServeControlRequest(StoreModel& model, SyntheticBlobs* blobs,
+                           const std::optional<std::string>& token, HttpExchange& exchange);
 
 }  // namespace deed

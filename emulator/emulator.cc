@@ -32,6 +32,9 @@ Result<std::unique_ptr<Emulator>> Emulator::Start(const EmulatorOptions& options
     }
   }
   DEED_RETURN_IF_ERROR(emulator->CreateBackend(options));
+  if (options.synthetic_blobs.blob_count > 0) {
+    DEED_RETURN_IF_ERROR(emulator->AddSyntheticBlobs(options));
+  }
   HttpServerOptions http_options{.listen_address = options.listen_address,
                                  .thread_count = options.thread_count,
                                  .max_connection_count = kMaxConnectionCount};
@@ -48,6 +51,26 @@ Emulator::~Emulator() {
   if (shards_) {
     shards_->client().Close();
   }
+}
+
+Status Emulator::AddSyntheticBlobs(const EmulatorOptions& options) {
+  if (!options.data_directory.empty()) {
+    return {StatusCode::kInvalidArgument,
+            "--synthetic-blobs excludes --data-dir, because their deletions are not durable"};
+  }
+  synthetic_blobs_ = std::make_shared<SyntheticBlobs>(
+      options.synthetic_blobs, options.synthetic_prefix, options.shards.index,
+      std::max<size_t>(1, options.shards.urls.size()));
+  DEED_ASSIGN_OR_RETURN(const auto bucket, buckets_->FindBucket(options.buckets.at(0)));
+  bucket->SetSyntheticObjects(synthetic_blobs_);
+  model_.statistics().UpdateCounters(
+      options.synthetic_prefix + "blobs/", [&](StoreCounters& counters) {
+        counters.object_count += static_cast<int64_t>(synthetic_blobs_->local_count());
+      });
+  if (shards_) {
+    shards_->SetSyntheticBlobs(synthetic_blobs_);
+  }
+  return {};
 }
 
 Status Emulator::CreateBackend(const EmulatorOptions& options) {
@@ -70,7 +93,7 @@ Status Emulator::CreateBackend(const EmulatorOptions& options) {
 Task<> Emulator::ServeRequest(HttpExchange& exchange) {
   // No bucket name starts with an underscore.
   if (exchange.GetRequest().target.starts_with(kControlPathPrefix)) {
-    return ServeControlRequest(model_, control_token_, exchange);
+    return ServeControlRequest(model_, synthetic_blobs_.get(), control_token_, exchange);
   }
   if (!shards_) {
     return ServeS3Request(*backend_, server_options_, exchange);

@@ -12,6 +12,7 @@
 #include "emulator/model/store_model.h"
 #include "emulator/model_backend.h"
 #include "emulator/sharded_backend.h"
+#include "emulator/synthetic_blobs.h"
 #include "net/http_server.h"
 #include "s3_server/s3_server.h"
 
@@ -27,6 +28,9 @@ struct EmulatorOptions {
   bool has_explicit_credentials = false;  // Required for a non-loopback listener.
   S3ServerOptions server;
   ShardOptions shards;  // Without URLs, this process holds all keys.
+  // Of the first bucket, in the pool with `synthetic_prefix`.
+  SyntheticBlobLayout synthetic_blobs;
+  std::string synthetic_prefix = "pool/";
   StoreModelOptions model = {.shard_count = 256, .statistics_group_depth = 2};
 };
 
@@ -47,6 +51,7 @@ class Emulator {
   explicit Emulator(const EmulatorOptions& options)
       : server_options_(options.server), model_(options.model) {}
 
+  Status AddSyntheticBlobs(const EmulatorOptions& options);
   Status CreateBackend(const EmulatorOptions& options);
   Task<> ServeRequest(HttpExchange& exchange);
 
@@ -54,6 +59,7 @@ class Emulator {
   std::optional<std::string> control_token_;
   StoreModel model_;
   std::unique_ptr<BucketRegistry> buckets_;
+  std::shared_ptr<SyntheticBlobs> synthetic_blobs_;
   std::unique_ptr<ShardSet> shards_;
   // Exactly one of the two is set.
   std::unique_ptr<ModelBackend> backend_;

@@ -41,6 +41,16 @@ void AddServerOptions(CLI::App& app, EmulatorOptions& options) {
           ->needs(certificate));
 }
 
+void AddSyntheticOptions(CLI::App& app, EmulatorOptions& options) {
+  app.add_option("--synthetic-blobs", options.synthetic_blobs.blob_count,
+                 "Number of blobs of a seeded pool, which are computed from their keys")
+      ->transform(RequireInteger(0, uint64_t{1} << 36));
+  app.add_option("--synthetic-extents", options.synthetic_blobs.extents_per_blob,
+                 "Number of files in each of them")
+      ->transform(RequireInteger(1, 65'536));
+  app.add_option("--synthetic-prefix", options.synthetic_prefix, "Key prefix of their pool");
+}
+
 void AddShardOptions(CLI::App& app, ShardOptions& options) {
   CLI::Option* urls = app.add_option("--shard", options.urls,
                                      "The URL of each shard, this one included; repeatable");
@@ -148,6 +158,7 @@ int main(int argc, char** argv) {
   CLI::App app("An S3 emulator with latency models and fault injection.", "deed-emulator");
   app.option_defaults()->always_capture_default();
   deed::AddServerOptions(app, options);
+  deed::AddSyntheticOptions(app, options);
   deed::AddShardOptions(app, options.shards);
   deed::AddModelOptions(app, options.model);
   deed::AddLimitOptions(app, options.model);

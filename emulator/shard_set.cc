@@ -98,6 +98,10 @@ ShardSet::ShardSet(ShardOptions options, const std::string& token, StoreModel& m
       buckets_(buckets) {}
 
 std::optional<ShardIndex> ShardSet::FindCachedOwner(std::string_view key) {
+  if (const std::optional<size_t> index =
+          synthetic_blobs_ ? synthetic_blobs_->FindShardIndex(key) : std::nullopt) {
+    return ShardIndex{*index};
+  }
   return AssignOwner(GetGroup(key), std::nullopt);
 }
 

@@ -15,6 +15,7 @@
 
 #include "emulator/bucket_registry.h"
 #include "emulator/shard_client.h"
+#include "emulator/synthetic_blobs.h"
 #include "net/http_server.h"
 #include "s3_server/s3_backend.h"
 
@@ -43,6 +44,11 @@ class ShardSet {
   size_t size() const { return options_.urls.size(); }
   bool IsLocal(ShardIndex shard) const { return shard == ShardIndex{options_.index}; }
   ShardClient& client() { return *client_; }
+
+  // Their keys have fixed owners. Precedes the first request.
+  void SetSyntheticBlobs(std::shared_ptr<const SyntheticBlobs> blobs) {
+    synthetic_blobs_ = std::move(blobs);
+  }
 
   std::optional<ShardIndex> FindCachedOwner(std::string_view key);
 
@@ -81,6 +87,7 @@ class ShardSet {
   const std::string authorization_;
   StoreModel& model_;
   BucketRegistry& buckets_;
+  std::shared_ptr<const SyntheticBlobs> synthetic_blobs_;
   // These three belong to the thread of `client_`.
   std::shared_ptr<PermitBatch> open_permit_batch_;
   size_t permit_call_count_ = 0;

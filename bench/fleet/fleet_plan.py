@@ -8,9 +8,11 @@ from pathlib import Path
 from cluster_access import ClusterAccess
 from deed_processes import BINARY_DIRECTORY
 from fleet_events import EVENT_KINDS, schedule_events
+from seeded_pool import SeededPool
 
 ZONE_COUNT = 3
 ZONAL_BUCKETS = [f"deed--az{index + 1}--x-s3" for index in range(ZONE_COUNT)]
+SEED_TIMEOUT_S = 1200
 PORTS_PER_HOST = 2  # Coordination and emulator.
 PORTS_PER_NODE = 3  # API, and two alternating peer ports.
 
@@ -40,6 +42,7 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     add("--node-bin-directory", type=Path, help="has another version of deed for the nodes")
     add("--no-zones", action="store_true", help="for a version whose nodes lack --zone")
     add("--zonal-logs", action="store_true", help="keeps the logs in three zonal buckets")
+    add("--seeded-blobs", type=parse_positive_integer, help="fills the pool first, with deed-seed")
     for program in ("bench", "node", "emulator"):
         add(f"--{program}-arguments", type=shlex.split, default=[], help="further options")
 
@@ -84,6 +87,8 @@ class FleetPlan:
             raise ValueError("the event bucket-outage needs --zonal-logs")
         self.duration_s: int = self.events[-1].recovery_end_s if self.events else options.duration
         self.node_count: int = len(options.node_hosts) * options.nodes_per_host
+        blob_count = options.seeded_blobs
+        self.seeded_pool = SeededPool.from_blob_count(blob_count) if blob_count else None
         self.hosts: list[Host] = []
         for index, address in enumerate(options.node_hosts + options.store_hosts):
             first_port = options.first_port + count_ports(index, options.nodes_per_host)

@@ -9,7 +9,7 @@ from pathlib import Path
 from deed_processes import create_environment, run_deed
 from fleet_events import Event
 from fleet_node import FleetNode
-from fleet_plan import ZONAL_BUCKETS, FleetPlan, Host
+from fleet_plan import SEED_TIMEOUT_S, ZONAL_BUCKETS, FleetPlan, Host
 from generator_output import EventScope, import_calls, import_timeline
 from host_run import HostRun
 from processes import Process
@@ -41,6 +41,10 @@ class NodeHost(HostRun):
     def start_servers(self) -> None:
         for host in self.plan.store_hosts:
             self.coordinator.wait_for_value("emulator", host)
+        if self.plan.seeded_pool:
+            self.coordinator.wait_for_value(
+                "seed.install", self.plan.store_hosts[0], SEED_TIMEOUT_S
+            )
         indexes = self.host.node_indexes
         if self.host.index == 0:
             self._start_nodes(indexes[:1])  # It creates the pool, so the others skip the probe.

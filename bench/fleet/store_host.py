@@ -1,16 +1,19 @@
 """A host that runs one shard of the emulator."""
 
 import json
+import os
+import time
 from pathlib import Path
 
 from coordination import REQUEST_TIMEOUT_S
-from deed_processes import wait_until
+from deed_processes import run_deed, wait_until
 from fleet_events import Event
-from fleet_plan import ZONAL_BUCKETS, FleetPlan, Host
+from fleet_plan import SEED_TIMEOUT_S, ZONAL_BUCKETS, FleetPlan, Host
 from fleet_timeline import Sample
 from host_run import EXCHANGE_TIMEOUT_S, HostRun
 from host_usage import MEMORY_BYTES
 from processes import JsonObject, Process
+from seeded_pool import SeededPool
 
 PROBE_CLIENT = "probe"
 SLOW_STORE_FACTOR = 30
@@ -33,6 +36,8 @@ class StoreHost(HostRun):
         arguments += [f"--max-local-bytes={int(MEMORY_BYTES * LOCAL_MEMORY_FRACTION)}"]
         if options.zonal_logs:
             arguments += [f"--bucket={name}" for name in ("deed", *ZONAL_BUCKETS)]
+        if self.plan.seeded_pool:
+            arguments += self.plan.seeded_pool.get_emulator_arguments()
         arguments += [f"--shard-index={self._shard_index}", *options.emulator_arguments, "--shard"]
         arguments += [self.plan.get_access(i).endpoint for i in range(len(self.plan.store_hosts))]
         address = f"{options.bind_address}:{self.host.emulator_port}"
@@ -41,6 +46,8 @@ class StoreHost(HostRun):
         self.processes.append(("emulator", emulator))
         emulator.wait_until_ready(self._get_statistics)
         self.coordinator.publish_value("emulator", True)
+        if self.plan.seeded_pool:
+            self._seed_pool(self.plan.seeded_pool)
 
     def start_measurement(self) -> None:
         self.start_sampler(self._sample_emulator)
@@ -69,6 +76,29 @@ class StoreHost(HostRun):
 
     def finish_measurement(self, deadline: float) -> None:
         self.summary["store"] = self._get_statistics()
+
+    def _seed_pool(self, pool: SeededPool) -> None:
+        """Each store host writes its share to its own shard. The first runs the other two steps."""
+        hosts, start_time = self.plan.store_hosts, time.monotonic()
+        arguments = [*pool.get_seed_arguments(), f"--jobs={2 * len(os.sched_getaffinity(0))}"]
+        arguments += [f"--workers={len(hosts)}", f"--worker-index={self._shard_index}"]
+        for host in hosts:
+            self.coordinator.wait_for_value("emulator", host)
+        for step, step_hosts in (("create", hosts[:1]), ("write", hosts), ("install", hosts[:1])):
+            if self.host in step_hosts:
+                run_deed(
+                    *arguments,
+                    step,
+                    env=self._access.get_environment(PROBE_CLIENT),
+                    timeout_s=SEED_TIMEOUT_S,
+                    executable=self.options.bin_directory / "deed-seed",
+                )
+                self.coordinator.publish_value(f"seed.{step}", True)
+            for host in step_hosts:
+                self.coordinator.wait_for_value(f"seed.{step}", host, SEED_TIMEOUT_S)
+            if step == "create":
+                self._configure_emulator("synthetic-blobs", {})
+        self.summary["seed_duration_s"] = round(time.monotonic() - start_time, 1)
 
     def _configure_emulator(self, name: str, settings: object) -> None:
         """Retries, because a retry storm of the nodes can delay this request too."""

@@ -83,21 +83,30 @@ Result<StoredObject> ObjectTable::Delete(const std::string& key) {
     DEED_RETURN_IF_ERROR(storage_->Remove(key));
   }
   const std::scoped_lock objects_lock(shard.objects_mutex);
-  shard.objects.erase(key);
+  if (shard.objects.erase(key) == 0) {
+    synthetic_objects_->EraseObject(key);
+  }
   return *std::move(object);
 }
 
 ObjectPage ObjectTable::List(const ListQuery& query) const {
   std::string min_key = query.prefix;
   // The next entry of each shard, for a k-way merge that holds one lock at a time.
-  std::map<std::string, std::pair<ListEntry, Shard*>> cursors;
-  const auto advance_cursor = [&](Shard& shard) {
-    if (std::optional<ListEntry> entry = FindFirstEntry(shard, min_key, query.prefix)) {
-      cursors[entry->key] = {*entry, &shard};
+  std::multimap<std::string, std::pair<ListEntry, Shard*>> cursors;
+  const auto advance_cursor = [&](Shard* shard) {
+    if (std::optional<ListEntry> entry = FindFirstEntry(shard, min_key);
+        entry && entry->key.starts_with(query.prefix)) {
+      // A key that is replaced meanwhile may be at two cursors.
+      cursors.emplace(entry->key, std::pair(*entry, shard));
     }
   };
   min_key = std::max(min_key, query.start_after);
-  std::ranges::for_each(shards_, advance_cursor);
+  for (Shard& shard : shards_) {
+    advance_cursor(&shard);
+  }
+  if (synthetic_objects_) {
+    advance_cursor(nullptr);
+  }
 
   ObjectPage page;
   while (!cursors.empty()) {
@@ -115,7 +124,7 @@ ObjectPage ObjectTable::List(const ListQuery& query) const {
         page.entries.push_back(std::move(entry));
       }
     }
-    advance_cursor(*shard);
+    advance_cursor(shard);
   }
   return page;
 }
@@ -151,24 +160,31 @@ void ObjectTable::Restore(const std::string& key, StoredObject object) {
   }
   Shard& shard = GetShard(key);
   const std::scoped_lock lock(shard.objects_mutex);
-  shard.objects.insert_or_assign(key, std::move(object));
+  if (shard.objects.insert_or_assign(key, std::move(object)).second && synthetic_objects_) {
+    synthetic_objects_->EraseObject(key);
+  }
 }
 
 ObjectTable::Shard& ObjectTable::GetShard(const std::string& key) const {
   return shards_[std::hash<std::string>()(key) % shards_.size()];
 }
 
-std::optional<StoredObject> ObjectTable::FindObject(Shard& shard, const std::string& key) {
+std::optional<StoredObject> ObjectTable::FindObject(Shard& shard, const std::string& key) const {
   const std::scoped_lock lock(shard.objects_mutex);
-  const auto position = shard.objects.find(key);
-  return position == shard.objects.end() ? std::nullopt : std::optional(position->second);
+  if (const auto position = shard.objects.find(key); position != shard.objects.end()) {
+    return position->second;
+  }
+  return synthetic_objects_ ? synthetic_objects_->FindObject(key) : std::nullopt;
 }
 
-std::optional<ListEntry> ObjectTable::FindFirstEntry(Shard& shard, const std::string& min_key,
-                                                     const std::string& prefix) {
-  const std::scoped_lock lock(shard.objects_mutex);
-  const auto position = shard.objects.lower_bound(min_key);
-  if (position == shard.objects.end() || !position->first.starts_with(prefix)) {
+std::optional<ListEntry> ObjectTable::FindFirstEntry(Shard* shard,
+                                                     const std::string& min_key) const {
+  if (shard == nullptr) {
+    return synthetic_objects_->FindFirstEntry(min_key);
+  }
+  const std::scoped_lock lock(shard->objects_mutex);
+  const auto position = shard->objects.lower_bound(min_key);
+  if (position == shard->objects.end()) {
     return std::nullopt;
   }
   const StoredObject& object = position->second;

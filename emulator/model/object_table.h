@@ -50,6 +50,17 @@ class ObjectStorage {
   virtual Result<StoredObject> Read(const std::string& key) = 0;
 };
 
+// Objects that are computed from their keys, until they are deleted or replaced. Thread-safe.
+class SyntheticObjects {
+ public:
+  virtual ~SyntheticObjects() = default;
+
+  virtual std::optional<StoredObject> FindObject(std::string_view key) const = 0;
+  // Returns the entry with the least key that is not less than `min_key`.
+  virtual std::optional<ListEntry> FindFirstEntry(std::string_view min_key) const = 0;
+  virtual void EraseObject(std::string_view key) = 0;
+};
+
 // All methods are thread-safe, and each is atomic for its key. Calling them directly bypasses
 // faults, latency, statistics and the observer.
 class ObjectTable {
@@ -57,6 +68,11 @@ class ObjectTable {
   // More shards reduce lock contention and make List slower. Without `storage`, the table keeps
   // the bodies.
   explicit ObjectTable(size_t shard_count = 1, std::unique_ptr<ObjectStorage> storage = nullptr);
+
+  // Requires a table without storage that is not in use yet. Only ListKeys omits these objects.
+  void SetSyntheticObjects(std::shared_ptr<SyntheticObjects> objects) {
+    synthetic_objects_ = std::move(objects);
+  }
 
   // Returns true if Get, Put and Delete wait for I/O.
   bool IsBlocking() const { return storage_ != nullptr; }
@@ -97,12 +113,13 @@ class ObjectTable {
   };
 
   Shard& GetShard(const std::string& key) const;
-  static std::optional<StoredObject> FindObject(Shard& shard, const std::string& key);
-  static std::optional<ListEntry> FindFirstEntry(Shard& shard, const std::string& min_key,
-                                                 const std::string& prefix);
+  std::optional<StoredObject> FindObject(Shard& shard, const std::string& key) const;
+  // A null `shard` stands for the synthetic objects.
+  std::optional<ListEntry> FindFirstEntry(Shard* shard, const std::string& min_key) const;
 
   mutable std::vector<Shard> shards_;
   std::unique_ptr<ObjectStorage> storage_;
+  std::shared_ptr<SyntheticObjects> synthetic_objects_;
 };
 
 }  // namespace deed

@@ -8,8 +8,9 @@ namespace {
 TEST(ControlApiTest, RequiresTheBearerToken) {
   StoreModel model({});
   const std::optional<std::string> token = "secret";
-  const auto server = GetValue(HttpServer::Start(
-      {}, [&](HttpExchange& exchange) { return ServeControlRequest(model, token, exchange); }));
+  const auto server = GetValue(HttpServer::Start({}, [&](HttpExchange& exchange) {
+    return ServeControlRequest(model, nullptr, token, exchange);
+  }));
   EventLoop loop;
   const auto get_status = [&](const HttpHeaders& headers) {
     return loop.RunBlocking([&]() -> Task<int> {

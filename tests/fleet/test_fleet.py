@@ -67,6 +67,12 @@ def test_killed_leader_of_a_split_table(tmp_path):
     assert events["kill-leader"]["affects_shared_table"]
 
 
+def test_store_hosts_seed_the_pool(tmp_path):
+    arguments = ["--seeded-blobs=600000", "--node-arguments=--gc-interval 1"]
+    report, _ = run_fleet(tmp_path, "kill-leader:1:1", arguments=arguments)
+    assert report["healthy"]["counters"]["gc.rounds"] > 0
+
+
 def test_report_separates_callers_and_survives_a_missing_host(tmp_path):
     event = Event("kill-leader", start_s=3, end_s=8, recovery_end_s=10)
     scope = EventScope(event, nodes={9}, tables={1, 2, 3})
