@@ -1,5 +1,6 @@
 #include "sharding/intent_resolver.h"
 
+#include <algorithm>
 #include <tuple>
 
 #include "catalog/internal_parts.h"
@@ -11,6 +12,9 @@ namespace {
 
 constexpr Duration kResolutionTimeout = 20s;
 constexpr Duration kInquiryTimeout = 5s;
+// The bounds of the backoff between inquiries at a working home, in multiples of `inquiry_delay`.
+constexpr int kMinInquiryBackoffFactor = 2;
+constexpr int kMaxInquiryBackoffFactor = 8;
 // Each inquiry costs a source a store read, for as long as it has an earlier view.
 constexpr uint64_t kScansPerViewInquiry = 8;
 
@@ -27,7 +31,7 @@ Status MakeClosingError() { return MakeError(StatusCode::kUnavailable, "the lead
 
 Task<> IntentResolver::Finish(TimePoint deadline) {
   timer_.CancelAll();
-  ScanShards(kNoDeadline);
+  ScanShards(/*is_final=*/true);
   co_await tasks_.Join(0, deadline);
   is_finished_ = true;
   tasks_.CancelAll();
@@ -65,17 +69,19 @@ void IntentResolver::StartOnce(std::set<TaskKey>& keys, TaskKey key, Task<Status
 Task<> IntentResolver::RunPeriodically() {
   while (true) {
     co_await Sleep(runtime_, tuning_.inquiry_delay / 2);
-    ScanShards(runtime_.GetTime() - tuning_.inquiry_delay);
+    ScanShards(/*is_final=*/false);
   }
 }
 
-void IntentResolver::ScanShards(TimePoint max_inquiry_time) {
+void IntentResolver::ScanShards(bool is_final) {
   const SessionPointer session = own_log_.GetSession();
   if (session == nullptr) {
     return;
   }
   const bool inquires_about_views =
-      ++scan_count_ % kScansPerViewInquiry == 0 || max_inquiry_time == kNoDeadline;
+      ++scan_count_ % kScansPerViewInquiry == 0 || is_final;
+  const TimePoint max_lock_time = runtime_.GetTime() - tuning_.inquiry_delay;
+  OldLocksByHome old_locks;
   for (const auto& [id, shard] : session->active_shards()) {
     for (const auto& [view_id, entry] : shard->views().table().leases()) {
       if (inquires_about_views && entry.view.has_inheritance()) {
@@ -90,10 +96,25 @@ void IntentResolver::ScanShards(TimePoint max_inquiry_time) {
       if (lock.is_decided) {  // S42: a read waits, and the home may have no leader.
         StartOnce(resolution_keys_, {shard.get(), try_id},
                   SendResolution(id, try_id, /*is_committed=*/true));
-      } else if (lock.inquiry_time <= max_inquiry_time) {
-        StartOnce(inquiry_keys_, {shard.get(), try_id},
-                  InquireAboutLock(shard, ShardId(lock.intent.home_shard()), try_id));
+      } else if (is_final || lock.inquiry_time <= max_lock_time) {
+        old_locks[ShardId(lock.intent.home_shard())].push_back({shard, try_id});
       }
+    }
+  }
+  StartInquiries(std::move(old_locks), is_final);
+}
+
+void IntentResolver::StartInquiries(OldLocksByHome old_locks, bool is_final) {
+  const auto is_due = [&](const InquirySchedule& schedule) {
+    return !schedule.is_in_flight && (is_final || schedule.next_time <= runtime_.GetTime());
+  };
+  std::erase_if(inquiry_schedules_, [&](const auto& entry) {
+    return is_due(entry.second) && !old_locks.contains(entry.first);
+  });
+  for (auto& [home, locks] : old_locks) {
+    if (InquirySchedule& schedule = inquiry_schedules_[home]; !is_finished_ && is_due(schedule)) {
+      schedule.is_in_flight = true;
+      tasks_.Spawn(RunInquiry(home, std::move(locks)));
     }
   }
 }
@@ -134,32 +155,53 @@ Task<Status> IntentResolver::ResolveIntents(LogSession& session, const ShardLead
   co_return error;
 }
 
-Task<Status> IntentResolver::InquireAboutLock(ShardLeaderPointer shard, ShardId home,
-                                              uint64_t try_id) {
-  runtime_.Count<"shard.inquiries">();
-  PeerRequest request = CreateShardRequest(home, try_id);
-  request.message.mutable_shard()->set_query_decision(true);
-  const Result<pb::Reply> reply =
-      co_await caller_.Call(request, runtime_.GetTime() + kInquiryTimeout);
-  if (!reply.ok()) {
-    // S41: an intent waits for the home. Without its lock, a try cannot prepare.
-    const LockTable::Lock* lock = shard->control().locks().Find(try_id);
-    if (lock != nullptr && lock->state != LockTable::State::kPrepared) {
+Task<> IntentResolver::RunInquiry(ShardId home, std::vector<OldLock> locks) {
+  const Result<bool> has_abandoned_try = co_await InquireAboutLocks(home, locks);
+  // S41: an intent waits for the home. Without its lock, a try cannot prepare.
+  for (const auto& [shard, try_id] : locks) {
+    if (const LockTable::Lock* lock = shard->control().locks().Find(try_id);
+        !has_abandoned_try.ok() && lock != nullptr && lock->state != LockTable::State::kPrepared) {
       shard->control().locks().Erase(try_id);
       shard->gate().NotifyChange();
     }
-    co_return reply.status();
   }
-  const pb::ShardReply::TryState state = reply->shard().try_state();
-  if (state == pb::ShardReply::ACTIVE) {
-    // The home is slow, and frequent inquiries about all its tries would slow it further.
-    if (LockTable::Lock* lock = shard->control().locks().Find(try_id)) {
-      lock->inquiry_time = runtime_.GetTime() + 2 * tuning_.inquiry_delay;
+  const bool is_home_working = has_abandoned_try.ok()
+                                   ? !*has_abandoned_try
+                                   : has_abandoned_try.code() == StatusCode::kOverloaded;
+  InquirySchedule& schedule = inquiry_schedules_.at(home);
+  DEED_CHECK(schedule.is_in_flight);
+  schedule.is_in_flight = false;
+  schedule.backoff = is_home_working ? std::clamp(2 * schedule.backoff,
+                                                  kMinInquiryBackoffFactor * tuning_.inquiry_delay,
+                                                  kMaxInquiryBackoffFactor * tuning_.inquiry_delay)
+                                     : Duration::zero();
+  schedule.next_time = runtime_.GetTime() + schedule.backoff;
+}
+
+Task<Result<bool>> IntentResolver::InquireAboutLocks(const ShardId& home,
+                                                     const std::vector<OldLock>& locks) {
+  runtime_.Count<"shard.inquiries">();
+  PeerRequest request = CreateShardRequest(home, 0);
+  for (const OldLock& lock : locks) {
+    request.message.mutable_shard()->mutable_decision_query()->add_try_ids(lock.try_id);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
+                           co_await caller_.Call(request, runtime_.GetTime() + kInquiryTimeout));
+  if (reply.shard().try_states_size() != std::ssize(locks)) {
+    co_return MakeError(StatusCode::kUnavailable, "the home answered for {} of {} tries",
+                        reply.shard().try_states_size(), locks.size());
+  }
+  bool has_abandoned_try = false;
+  for (int index = 0; const auto& [shard, try_id] : locks) {
+    const pb::ShardReply::TryState state = reply.shard().try_states(index++);
+    if (state != pb::ShardReply::ACTIVE && shard->control().locks().Find(try_id) != nullptr) {
+      runtime_.Count<"shard.resolutions_by_inquiry">();
+      has_abandoned_try = has_abandoned_try || state == pb::ShardReply::ABORTED;
+      StartOnce(resolution_keys_, {shard.get(), try_id},
+                SendResolution(shard->id(), try_id, state == pb::ShardReply::COMMITTED));
     }
-    co_return Status();
   }
-  runtime_.Count<"shard.resolutions_by_inquiry">();
-  co_return co_await SendResolution(shard->id(), try_id, state == pb::ShardReply::COMMITTED);
+  co_return has_abandoned_try;
 }
 
 // S117. Does nothing while a source has a view that `view` stands for.

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "sharding/shard_caller.h"
 #include "sharding/sharding_tuning.h"
@@ -11,6 +12,10 @@ namespace deed {
 
 // Ends the locks and the intents of tries, even if their callers have left or have crashed
 // (S41). A home sends its decisions, and a participant asks about the locks that have become old.
+//
+// Locks also become old when the leaders are merely slow, so the inquiries must not add to their
+// work: a node asks each home about all its old locks at once, and ever more rarely while that home
+// is working on them. See journal/inquiries.md.
 class IntentResolver {
  public:
   IntentResolver(Runtime& runtime, const ShardingTuning& tuning, OwnLog& own_log,
@@ -31,14 +36,31 @@ class IntentResolver {
  private:
   using TaskKey = std::pair<const ShardLeader*, uint64_t>;  // With the try id.
 
+  struct OldLock {
+    ShardLeaderPointer shard;
+    uint64_t try_id = 0;
+  };
+  using OldLocksByHome = std::map<ShardId, std::vector<OldLock>>;
+
+  // The inquiries at one home.
+  struct InquirySchedule {
+    bool is_in_flight = false;
+    Duration backoff{};  // After the latest one.
+    TimePoint next_time = TimePoint::min();
+  };
+
   Task<> RunPeriodically();
-  void ScanShards(TimePoint max_inquiry_time);
+  // With `is_final`, no inquiry waits for the age of its lock or for a backoff.
+  void ScanShards(bool is_final);
+  void StartInquiries(OldLocksByHome old_locks, bool is_final);
   // Does nothing while another Task runs for `key`. The next scan repeats one that fails.
   void StartOnce(std::set<TaskKey>& keys, TaskKey key, Task<Status> task);
   Task<> CompleteDecision(SessionPointer session, ShardLeaderPointer home, uint64_t try_id,
                           Future<Status> resolution);
   Task<Status> ResolveIntents(LogSession& session, const ShardLeader& home, uint64_t try_id);
-  Task<Status> InquireAboutLock(ShardLeaderPointer shard, ShardId home, uint64_t try_id);
+  Task<> RunInquiry(ShardId home, std::vector<OldLock> locks);
+  // Starts the resolutions of the tries that have ended. Returns true if `home` has abandoned one.
+  Task<Result<bool>> InquireAboutLocks(const ShardId& home, const std::vector<OldLock>& locks);
   Task<Status> ReleaseInheritedView(SessionPointer session, ShardLeaderPointer shard,
                                     pb::View view);
   Task<Status> SendResolution(ShardId shard, uint64_t try_id, bool is_committed);
@@ -50,7 +72,7 @@ class IntentResolver {
   bool is_finished_ = false;
   std::map<TaskKey, Future<Status>> completions_;
   std::set<TaskKey> resolution_keys_;
-  std::set<TaskKey> inquiry_keys_;
+  std::map<ShardId, InquirySchedule> inquiry_schedules_;  // By home.
   std::set<TaskKey> view_keys_;
   uint64_t scan_count_ = 0;
   TaskScope tasks_{runtime_};

@@ -349,14 +349,24 @@ class Participant {
   // S41: only the leader that runs a try decides it, and only in that term.
   Task<Result<pb::Reply>> ServeDecisionQuery() {
     pb::Reply reply = MakeReply(pb::Reply::OK);
-    if (shard_->active_try_ids().contains(step_.try_id())) {
-      co_return reply;
+    bool needs_proof = false;
+    for (const uint64_t try_id : step_.decision_query().try_ids()) {
+      const pb::ShardReply::TryState state = GetTryState(try_id);
+      reply.mutable_shard()->add_try_states(state);
+      needs_proof = needs_proof || state != pb::ShardReply::ACTIVE;
     }
-    reply.mutable_shard()->set_try_state(control_.decisions().contains(step_.try_id())
-                                             ? pb::ShardReply::COMMITTED
-                                             : pb::ShardReply::ABORTED);
-    DEED_CO_RETURN_IF_ERROR(co_await ProveState());
+    if (needs_proof) {
+      DEED_CO_RETURN_IF_ERROR(co_await ProveState());
+    }
     co_return reply;
+  }
+
+  pb::ShardReply::TryState GetTryState(uint64_t try_id) const {
+    if (shard_->active_try_ids().contains(try_id)) {
+      return pb::ShardReply::ACTIVE;
+    }
+    return control_.decisions().contains(try_id) ? pb::ShardReply::COMMITTED
+                                                 : pb::ShardReply::ABORTED;
   }
 
   // S85. The proof of a VERIFY also covers the START that has returned the same token.
