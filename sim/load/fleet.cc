@@ -100,6 +100,7 @@ NodeConfig Fleet::CreateConfig(size_t index) {
   config.tuning.placement = parameters_.placement;
   config.tuning.leader.log.repeat_distance = parameters_.repeat_distance;
   config.tuning.sharding = parameters_.sharding;
+  config.tuning.sharding.min_thread_capacity /= parameters_.cpu_slowdown;
   config.tuning.leader.log.zonal_flush_wait = parameters_.zonal_flush_wait_ms * 1ms;
   config.runtime.cpu_costs = kMeasuredCpuCosts;
   config.peer_bytes_per_second = parameters_.link_mib_per_second * kBytesPerMib;

@@ -68,6 +68,8 @@ void LoadMeter::RecordReport(const pb::Request& request, TimePoint raw_time) {
   if (request.offered_load() <= 0) {
     return;
   }
+  ++report_count_;
+  bypass_count_ += request.bypasses_leader() ? 1 : 0;
   const auto time_ms = static_cast<uint32_t>(raw_time.time_since_epoch() / 1ms);
   const uint32_t offset_ms = request.send_time_ms() == 0 ? 0 : time_ms - request.send_time_ms();
   Report& report =
@@ -75,6 +77,19 @@ void LoadMeter::RecordReport(const pb::Request& request, TimePoint raw_time) {
   reported_load_ += request.offered_load() - report.load;
   const int32_t delay_ms = std::max(0, static_cast<int32_t>(offset_ms - report.min_offset_ms));
   report = {request.offered_load(), offset_ms - delay_ms, delay_ms};
+}
+
+void LoadMeter::RecordSplitProposal(const pb::Request& request) {
+  pb::ShardRequest::SplitProposal& proposal = split_proposals_[request.generation()];
+  if (request.shard().split_proposal().shard_count() > proposal.shard_count()) {
+    proposal = request.shard().split_proposal();
+  }
+}
+
+std::optional<pb::ShardRequest::SplitProposal> LoadMeter::TakeSplitProposal(uint32_t generation) {
+  const auto proposals = std::exchange(split_proposals_, {});
+  const auto entry = proposals.find(generation);
+  return entry == proposals.end() ? std::nullopt : std::optional(entry->second);
 }
 
 void LoadMeter::RecordDivisibleWork(const pb::Request& request, double load) {
@@ -99,6 +114,8 @@ ShardLoad LoadMeter::TakeSample(std::chrono::duration<double> duration) {
   load.served = std::exchange(served_count_, 0) / duration.count();
   load.forwarded = std::exchange(forwarded_count_, 0) / duration.count();
   load.indivisible = std::exchange(indivisible_count_, 0) / duration.count();
+  load.bypass_fraction = static_cast<double>(std::exchange(bypass_count_, 0)) /
+                         static_cast<double>(std::max<size_t>(1, std::exchange(report_count_, 0)));
   sampling_period_ = 0;
   reported_load_ = 0;
   std::vector<int32_t> delays_ms;

@@ -4,6 +4,8 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "deed/operation_id.h"
@@ -30,6 +32,8 @@ struct ShardLoad {
   size_t caller_count = 0;      // Of `recently_offered`.
   // The median among those callers of the time that a request has spent in the network's queues.
   Duration arrival_delay{};
+  // Of the operations: those whose payloads went into packs because the leader is congested.
+  double bypass_fraction = 0;
 };
 
 // What decides the cost of one request in a split namespace. See RequestMix.
@@ -47,6 +51,11 @@ class LoadMeter {
   void RecordQuery(const pb::Request& request, const pb::Reply& reply);
   // For an operation that arrives at `raw_time`.
   void RecordReport(const pb::Request& request, TimePoint raw_time);
+
+  // Keeps the largest SplitProposal of another shard, until TakeSplitProposal.
+  void RecordSplitProposal(const pb::Request& request);
+  // Returns nullopt unless it was made in `generation`.
+  std::optional<pb::ShardRequest::SplitProposal> TakeSplitProposal(uint32_t generation);
 
   // Sets only `recently_offered` and `caller_count`.
   ShardLoad recent() const {
@@ -76,7 +85,10 @@ class LoadMeter {
   double served_count_ = 0;
   double forwarded_count_ = 0;
   double indivisible_count_ = 0;
-  double reported_load_ = 0;                   // The sum of `reports_`.
+  size_t report_count_ = 0;
+  size_t bypass_count_ = 0;
+  std::map<uint32_t, pb::ShardRequest::SplitProposal> split_proposals_;  // By generation.
+  double reported_load_ = 0;                                             // The sum of `reports_`.
   absl::btree_map<uint64_t, Report> reports_;  // The latest, by process id.
   size_t request_count_ = 0;                   // Since the last TakeRequestSamples.
   size_t sampling_period_ = 0;                 // In requests. 0 samples none.

@@ -65,9 +65,8 @@ pb::Reply MakeStalePinReply(Epoch min_epoch) {
 
 // The receipts of derived ids stay in the root, so a split would not relieve it of those.
 double GetDivisibleLoad(const PeerRequest& request, const OperationId& id) {
-  return id.GetKeyDigest()
-             ? 0
-             : std::max(1.0, static_cast<double>(request.payload.size()) / kBytesPerLoadUnit);
+  const auto size_bytes = static_cast<double>(request.message.payload_bytes());
+  return id.GetKeyDigest() ? 0 : std::max(1.0, size_bytes / kBytesPerLoadUnit);
 }
 
 std::optional<CreditClaim> GetCreditClaim(const PeerRequest& request) {

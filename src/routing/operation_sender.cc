@@ -205,11 +205,13 @@ std::optional<PackQueue> OperationSender::PlanPayload(Submission& submission,
                                                       const std::optional<Route>& route) {
   const pb::Operation& operation = submission.request.message.execute();
   const Cord& payload = submission.request.payload;
+  const LeaderPath path = router_.GetLeaderPath(route, submission.request);
   // In a log, an overdue payload would delay all later records.
-  const std::optional<PackQueue> queue =
-      IsOverdue(operation) ? PackQueue::kBackground
-                           : SelectPackQueue(operation, payload.size(),
-                                             router_.GetLeaderPath(route, submission.request));
+  const std::optional<PackQueue> queue = IsOverdue(operation)
+                                             ? PackQueue::kBackground
+                                             : SelectPackQueue(operation, payload.size(), path);
+  submission.request.message.set_bypasses_leader(queue && !path.is_local &&
+                                                 path.state == LinkState::kCongested);
   if (!queue && !packs_.HasOperation(operation.operation_id())) {
     return std::nullopt;
   }

@@ -58,6 +58,9 @@ class Participant {
         co_return co_await ServeLock();
       case pb::ShardRequest::kPrepare:
         co_return co_await ServePrepare();
+      case pb::ShardRequest::kSplitProposal:
+        shard_->load().RecordSplitProposal(request_.message);
+        co_return MakeReply(pb::Reply::OK);
       case pb::ShardRequest::kResolveAsCommitted:
         co_return co_await ServeResolve();
       case pb::ShardRequest::kView:

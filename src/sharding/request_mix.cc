@@ -48,7 +48,8 @@ void RequestMix::AddSamples(std::vector<RequestSample> samples) {
     for (const uint32_t hash : sample.key_hashes) {
       // The first use of a key is no sign that it is frequent.
       if (const auto [entry, is_new] = key_loads.try_emplace(hash); !is_new) {
-        entry->second += is_across_shards ? kShareLoad : sample.load;
+        // A shard sees all uses of its own keys, but only its share of the namespace's load.
+        entry->second += is_across_shards ? kShareLoad : sample.load / sampled_shard_count_;
         totals_.max_key_load = std::max(totals_.max_key_load, entry->second);
       }
     }

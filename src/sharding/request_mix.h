@@ -13,6 +13,10 @@ namespace deed {
 // with some number of shards. It performs no I/O. See journal/split-policy.md.
 class RequestMix {
  public:
+  // The samples are those of one of `sampled_shard_count` shards.
+  explicit RequestMix(uint32_t sampled_shard_count = 1)
+      : sampled_shard_count_(sampled_shard_count) {}
+
   // Forgets the oldest samples.
   void AddSamples(std::vector<RequestSample> samples);
 
@@ -35,6 +39,7 @@ class RequestMix {
     std::map<size_t, double> request_counts;  // By their number of keys.
   };
 
+  uint32_t sampled_shard_count_;
   std::deque<RequestSample> samples_;
   Totals totals_;  // Of `samples_`.
 };

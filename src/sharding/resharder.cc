@@ -60,7 +60,8 @@ Task<> Resharder::Run() {
     for (const auto& [shard, load] : loads) {
       if (const std::optional<ShardPlan> plan = ChoosePlan(*shard, load, usage)) {
         changing_shards_.insert(shard->id());
-        changes.Spawn(ChangeShardCount(session, shard, *plan));
+        changes.Spawn(shard->control().IsFirstShard() ? ChangeShardCount(session, shard, *plan)
+                                                      : ProposeSplit(shard, *plan));
       }
     }
   }
@@ -105,7 +106,12 @@ std::optional<ShardPlan> Resharder::ChoosePlan(ShardLeader& shard, ShardLoad loa
   }
   const pb::ShardMap& map = shard.control().map();
   const uint32_t count = GetShardCount(map, GetCurrentGeneration(map));
-  if (!shard.control().IsFirstShard() || shard.control().IsResharding()) {
+  const bool is_first = shard.control().IsFirstShard();
+  // A fixed split_load is compared with the mean of the shards, which the first one knows.
+  if (!shard.control().IsInGeneration(GetCurrentGeneration(map)) ||
+      shard.control().IsResharding() ||
+      (!is_first &&
+       (options_.split_load > 0 || IsChangeIncomplete(map) || count >= GetMaxShardCount(shard)))) {
     policies_.erase(shard.id());
     return std::nullopt;
   }
@@ -130,9 +136,45 @@ std::optional<ShardPlan> Resharder::ChoosePlan(ShardLeader& shard, ShardLoad loa
     policies_.erase(shard.id());
     return std::nullopt;
   }
-  return policy.AddSample(load, usage,
-                          shard.load().TakeRequestSamples(shard.control().shard_key_delimiter()),
-                          GetMaxShardCount(shard), now);
+  const std::optional<ShardPlan> plan = policy.AddSample(
+      load, usage, shard.load().TakeRequestSamples(shard.control().shard_key_delimiter()),
+      GetMaxShardCount(shard), now);
+  if (plan && plan->shard_count > count) {
+    return plan;
+  }
+  const std::optional<ShardPlan> proposed_plan = is_first ? TakeProposedPlan(shard) : std::nullopt;
+  return proposed_plan || !is_first ? proposed_plan : plan;
+}
+
+std::optional<ShardPlan> Resharder::TakeProposedPlan(ShardLeader& shard) const {
+  const pb::ShardMap& map = shard.control().map();
+  const auto proposal = shard.load().TakeSplitProposal(GetCurrentGeneration(map));
+  if (!proposal) {
+    return std::nullopt;
+  }
+  const uint32_t count = std::min(proposal->shard_count(), GetMaxShardCount(shard));
+  return count > GetShardCount(map, GetCurrentGeneration(map))
+             ? std::optional(ShardPlan{count, proposal->leader_capacity(), proposal->load(),
+                                       "another shard saturates its leader's thread or link"})
+             : std::nullopt;
+}
+
+// A proposal that is lost is repeated after `min_split_interval`, by a new policy.
+Task<> Resharder::ProposeSplit(ShardLeaderPointer shard, ShardPlan plan) {
+  runtime_.Count<"shard.split_proposals">();
+  const uint32_t generation = GetCurrentGeneration(shard->control().map());
+  const ShardId first(GetShardName(GetNamespaceOfShard(shard->namespace_name()),
+                                   GetShardNumbers(shard->control().map(), generation).front()));
+  PeerRequest request = CreateShardRequest(first, 0);
+  request.message.set_generation(generation);
+  pb::ShardRequest::SplitProposal& proposal =
+      *request.message.mutable_shard()->mutable_split_proposal();
+  proposal.set_shard_count(plan.shard_count);
+  proposal.set_leader_capacity(plan.leader_capacity);
+  proposal.set_load(plan.load);
+  std::ignore = co_await dependencies_.caller.Call(request, runtime_.GetTime() + kPlacementTimeout);
+  changing_shards_.erase(shard->id());
+  policies_.erase(shard->id());
 }
 
 // The writes go on meanwhile.

@@ -11,6 +11,7 @@
 namespace deed {
 
 // Splits and joins the namespaces whose first shard this node leads, as their ShardPolicy says.
+// Any other shard proposes a split to the first one, since shard keys may load it far more.
 class Resharder {
  public:
   Resharder(const CommitTry::Dependencies& dependencies, const ShardingTuning& tuning,
@@ -36,6 +37,8 @@ class Resharder {
   LeaderUsage MeasureUsage(double led_load, Duration interval);
   // Returns the plan toward which the namespace of `shard` should take a step now, if any.
   std::optional<ShardPlan> ChoosePlan(ShardLeader& shard, ShardLoad load, LeaderUsage usage);
+  std::optional<ShardPlan> TakeProposedPlan(ShardLeader& shard) const;
+  Task<> ProposeSplit(ShardLeaderPointer shard, ShardPlan plan);
   Task<> PlaceNewShards(const ShardLeader& shard, const ShardPlan& plan);
   Task<> ChangeShardCount(SessionPointer session, ShardLeaderPointer shard, ShardPlan plan);
 

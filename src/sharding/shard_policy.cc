@@ -20,6 +20,8 @@ constexpr size_t kMinUrgentCallerCount = 4;
 
 // A longer queue on the way to the leader shows that its link is full.
 constexpr Duration kMaxArrivalDelay = 100ms;
+// So does a bypass by this fraction of the operations, which keeps that queue short.
+constexpr double kMaxBypassFraction = 0.25;
 // A saturated leader counts as overloaded by these factors, also if it serves the whole load.
 constexpr double kSaturatedThreadOverload = 1.2;
 constexpr double kFullLinkOverload = 1.5;
@@ -76,15 +78,14 @@ std::optional<ShardPlan> ShardPolicy::AddSample(ShardLoad sample, LeaderUsage us
 
   // The reports of a flood lag behind its load, and lack the merges that will follow. A full link
   // has also given this shard some of the bandwidth that its other traffic needs.
-  const double expected_load =
-      std::max({load, sustained_load, sample.recently_offered}) *
-      (IsFlooded(sample) || bottleneck_ == Bottleneck::kLink ? kMaxLoadFactor : 1);
-  const uint32_t count = std::min(GetNeededCount(expected_load), max_shard_count);
+  const double margin = IsFlooded(sample) || bottleneck_ == Bottleneck::kLink ? kMaxLoadFactor : 1;
+  const double max_load = std::max({load, sustained_load, sample.recently_offered});
+  const uint32_t count = std::min(GetNeededCount(max_load, margin), max_shard_count);
   would_gain_ = WouldGain(count);
   // A full link shows only after a second or more, and bypassed payloads soon hide it again.
   const bool is_due = excess_ >= 1 || bottleneck_ == Bottleneck::kLink;
   if (IsSplitUrgent(sample) || (would_gain_ && is_due && now >= min_split_time_)) {
-    return ShardPlan{count, GetMeasuredCapacity(), expected_load,
+    return ShardPlan{count, GetMeasuredCapacity(), margin * max_load,
                      is_measured_ ? "the load of a shard saturates a leader's thread or link"
                                   : "the load of a shard exceeded split-load"};
   }
@@ -141,7 +142,8 @@ ShardPolicy::Bottleneck ShardPolicy::FindBottleneck(ShardLoad sample, LeaderUsag
   }
   // The requests of only a few callers may be waiting for their own links.
   const bool are_arrivals_delayed =
-      sample.caller_count >= kMinUrgentCallerCount && sample.arrival_delay > kMaxArrivalDelay;
+      sample.caller_count >= kMinUrgentCallerCount &&
+      (sample.arrival_delay > kMaxArrivalDelay || sample.bypass_fraction > kMaxBypassFraction);
   // If a split would slow most requests, their payloads had better bypass the link.
   return (usage.are_uploads_delayed || are_arrivals_delayed) && !IsSplitSlow() ? Bottleneck::kLink
                                                                                : Bottleneck::kNone;
@@ -177,10 +179,16 @@ double ShardPolicy::GetMeasuredCapacity() const {
   return bottleneck_ == Bottleneck::kNone ? known_capacity_ : capacity_;
 }
 
-uint32_t ShardPolicy::GetNeededCount(double load) const {
+uint32_t ShardPolicy::GetNeededCount(double load, double margin) const {
+  const auto is_too_small = [&](uint32_t count) {
+    const double needed_capacity = load * mix_.GetMeanWork(count) / tuning_.target_fraction;
+    return margin * needed_capacity > capacity_ &&
+           (!is_measured_ || count < tuning_.max_starved_shard_count ||
+            needed_capacity > tuning_.min_thread_capacity);
+  };
   uint32_t count = 1;
-  while (capacity_ > 0 && kMaxLoadFactor * load > capacity_ && count < kMaxShardCount &&
-         load * mix_.GetMeanWork(count) > tuning_.target_fraction * capacity_) {
+  while (capacity_ > 0 && kMaxLoadFactor * margin * load > capacity_ && count < kMaxShardCount &&
+         is_too_small(count)) {
     ++count;
   }
   return count;

@@ -28,8 +28,8 @@ struct ShardPlan {
   std::string_view reason = {};
 };
 
-// Chooses the number of shards of one namespace from the state of one of them, which stands for all
-// since names are hashed. It performs no I/O and proves nothing. See journal/split-policy.md.
+// Chooses the number of shards of one namespace from the state of one of them, which stands for
+// all. It performs no I/O and proves nothing. See journal/split-policy.md.
 //
 // Shards make most requests slower, so a namespace gets them only if it needs more than a leader's
 // thread or link can give, and if its RequestMix shows that they would relieve the busiest leader.
@@ -69,8 +69,8 @@ class ShardPolicy {
   // Returns the value for the map.
   double GetMeasuredCapacity() const;
   bool IsFlooded(ShardLoad recent_load) const;
-  // `load` is that of the whole namespace.
-  uint32_t GetNeededCount(double load) const;
+  // `load` is that of the whole namespace. `margin` multiplies it for the measured capacity.
+  uint32_t GetNeededCount(double load, double margin = 1) const;
   bool WouldGain(uint32_t new_count) const;
   std::optional<ShardPlan> PlanJoin(uint32_t needed_count, uint32_t max_shard_count, TimePoint now);
 
@@ -80,7 +80,7 @@ class ShardPolicy {
   const Duration join_delay_;
   const uint32_t shard_count_;
   const TimePoint min_split_time_;
-  RequestMix mix_;                     // Empty unless `is_measured_`.
+  RequestMix mix_{shard_count_};       // Empty unless `is_measured_`.
   double capacity_ = known_capacity_;  // Of one leader. 0 is unknown.
   bool would_gain_ = false;            // From the split that the latest sample called for.
   double previous_load_ = 0;

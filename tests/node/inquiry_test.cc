@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster_fixture.h"
+#include "node/node_components.h"
 
 namespace deed {
 namespace {
@@ -55,13 +56,15 @@ TEST_F(InquiryTest, FewInquiriesEndAllTriesOfACrashedHome) {
   for (size_t index = 0; index < kInquiredTryCount; ++index) {
     StartTransaction(index);
   }
-  cluster.scheduler().RunFor(10ms);  // The participant has logged the intents, without a proof.
-  ASSERT_EQ(GetCounter("shard.commits"), 0);
+  // The other tries have their intents by then.
+  cluster.scheduler().RunUntil([&] { return GetCounter("shard.commits") > 0; });
   cluster.CrashNode(home);
   cluster.scheduler().RunFor(3s);
   EXPECT_GE(GetCounter("shard.resolutions_by_inquiry"), kInquiredTryCount / 4);
   EXPECT_LE(GetCounter("shard.inquiries"), 4);
-  EXPECT_THAT(Publish(participant, "b", "p0"), IsCommitted());
+  const ShardLeaderPointer shard = participant.core().components().own_log.Find(ShardId("b"));
+  ASSERT_NE(shard, nullptr);
+  EXPECT_THAT(shard->control().locks().locks(), testing::SizeIs(0));
 }
 
 }  // namespace

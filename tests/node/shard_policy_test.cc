@@ -142,6 +142,37 @@ TEST_F(MeasuredPolicyTest, MergesAcrossShardsNeedMoreShardsAndGainNothingFromFew
   EXPECT_FALSE(RunPolicy(1min));
 }
 
+TEST_F(MeasuredPolicyTest, ABypassDoesNotHideAFullLink) {
+  load_.bypass_fraction = 0.15;  // The outputs of merges.
+  EXPECT_FALSE(RunPolicy(1min));
+  load_.bypass_fraction = 0.35;
+  EXPECT_TRUE(RunPolicy(1s));
+}
+
+TEST_F(MeasuredPolicyTest, AStarvedLeaderGetsOnlyTheShardsThatThreadsNeed) {
+  merge_key_count_ = 9;
+  usage_.has_standing_queue = true;
+  SetShardLoad(500);
+  load_.offered = load_.recently_offered = 5000;
+  const ShardPlan split = RunPolicy(1s).value();
+  EXPECT_EQ(split.shard_count, 32);
+  SetShardLoad(100);
+  load_.offered = load_.recently_offered = 5000;
+  EXPECT_FALSE(RunPolicy(1min, split));
+  load_.offered = load_.recently_offered = 50'000;
+  EXPECT_GT(RunPolicy(1min, split).value().shard_count, 100);
+}
+
+TEST(RequestMixTest, AShardWithAFewBusyKeysGainsFromASplit) {
+  RequestMix mix(/*sampled_shard_count=*/10);
+  for (uint32_t index = 0; index < 100; ++index) {
+    mix.AddSamples({{.key_hashes = {index % 4}}});
+  }
+  EXPECT_NEAR(mix.GetMaxWork(10), 0.1, 1e-9);
+  EXPECT_NEAR(mix.GetMaxWork(20), 0.05, 1e-9);
+  EXPECT_NEAR(mix.GetMaxWork(200), 0.025, 0.002);
+}
+
 TEST_F(MeasuredPolicyTest, InsertsAcrossShardsAreSplitOnlyIfTheLeaderFallsBehind) {
   insert_key_count_ = 2;
   usage_.has_standing_queue = usage_.are_uploads_delayed = true;
