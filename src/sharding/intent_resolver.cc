@@ -78,8 +78,7 @@ void IntentResolver::ScanShards(bool is_final) {
   if (session == nullptr) {
     return;
   }
-  const bool inquires_about_views =
-      ++scan_count_ % kScansPerViewInquiry == 0 || is_final;
+  const bool inquires_about_views = ++scan_count_ % kScansPerViewInquiry == 0 || is_final;
   const TimePoint max_lock_time = runtime_.GetTime() - tuning_.inquiry_delay;
   OldLocksByHome old_locks;
   for (const auto& [id, shard] : session->active_shards()) {
