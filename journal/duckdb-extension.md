@@ -33,5 +33,21 @@ Each is one run of `scripts/duckdb_workload.py --fault-interval-s 0`, on the `s3
 | 16 processes, 10 s | 145 | 96 / 1,017 | | |
 | 256 connections, 20 s | 813 | 254 / 994 | 1,629 parts at the end | 1,500: missed |
 
-The first insert of each process took about 1 s, which is the p99 of the short run. The process that had created the table had detached, but the cause is not traced.
-Cold scans, large queries and the fault run of ten minutes are not measured.
+These are from `--case cold-scan --process-count 8` and `--case analytics --size-gb 0.15`, one run each at a load average of 33. The second had only the cache in memory.
+
+| Case | Result | Target |
+|---|---|---|
+| A cold scan of 1,000 parts, three times | 0.38 to 0.48 s, and 422 to 457 GETs | 0.5 s and 100 GETs: the count is missed. Eight writers put about two parts into a segment. |
+| Five queries on 178 MB | Equal results. Warm, each takes 0.09 to 0.17 s longer than on local files, mostly for the proofs of the properties and the listing. | Too small to compare with 1.3 times |
+
+## The first insert after all servers have left
+
+The first insert of each process took about 1 s, which is the p99 of the short run. Alone, it took 1.2 s, and the next ones 0.1 s. The node's counters show why.
+
+| Step | Time | Evidence |
+|---|---|---|
+| The read of the properties finds the detached server in the binding, retries it for `store_read_delay`, and then loads the table from the store | 0.98 s, as a `DESCRIBE` by itself | 6 `node.reads_delayed`, 9 `node.ping_failures`, 1 `node.reads_from_store` |
+| The commit binds a new term | 0.36 s after that `DESCRIBE` | 1 `node.terms_bound`, 7 PUTs |
+
+A server that detaches hands its tables to the others, so this happens only after the last one, and once for each table.
+The delay keeps the readers of a failed leader from loading its table all at once. A server cannot tell the two cases apart before it has read that log, so the delay stays.

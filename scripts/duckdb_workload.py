@@ -1,4 +1,7 @@
-"""Several DuckDB processes write one table while some are killed. Then every row is checked."""
+"""Several DuckDB processes write one table while some are killed. Then every row is checked.
+
+The other cases measure queries.
+"""
 
 import argparse
 import collections
@@ -16,6 +19,7 @@ from typing import Any
 
 from deed_processes import DEED, wait_until
 from duckdb_process import DuckdbProcess, start_script
+from duckdb_scans import measure_analytics, measure_cold_scans
 from local_cluster import LocalCluster
 
 AMBIGUOUS_FAULTS = (
@@ -167,6 +171,16 @@ def run_workload(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[s
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    cases = {
+        "writes": run_workload,
+        "cold-scan": measure_cold_scans,
+        "analytics": measure_analytics,
+    }
+    parser.add_argument("--case", choices=cases, default="writes")
+    parser.add_argument("--part-count", type=int, default=1000, help="of cold-scan")
+    parser.add_argument(
+        "--size-gb", type=float, default=1, help="of analytics; needs twice that in TMPDIR"
+    )
     parser.add_argument("--process-count", type=int, default=4)
     parser.add_argument("--connection-count", type=int, default=1, help="in each process")
     parser.add_argument("--row-count", type=int, default=1000, help="of each insert")
@@ -181,9 +195,10 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         cluster = LocalCluster(Path(DEED), Path(directory) / "cluster")
         try:
-            cluster.start(["--nodes=1", "--in-memory", "--latency=s3"])
+            storage_options = [] if arguments.case == "analytics" else ["--in-memory"]
+            cluster.start(["--nodes=1", "--latency=s3", *storage_options])
             cluster.nodes[0].stop()  # The DuckDB processes need no other node.
-            print(json.dumps(run_workload(cluster, arguments), indent=2))
+            print(json.dumps(cases[arguments.case](cluster, arguments), indent=2))
         finally:
             cluster.stop()
 

@@ -175,6 +175,15 @@ def test_example_of_the_manual_runs_in_the_duckdb_command(store):
     assert output.split() == ["page,visit_count", "/home,2"]
 
 
+@pytest.mark.parametrize(
+    ("options", "expected_part_count"),
+    [(["--case=cold-scan", "--part-count=20"], 20), (["--case=analytics", "--size-gb=0.01"], 1)],
+)
+def test_the_measured_queries_return_the_expected_rows(options, expected_part_count):
+    command = [sys.executable, REPOSITORY_ROOT / "scripts/duckdb_workload.py", *options]
+    assert json.loads(subprocess.check_output(command))["part_count"] == expected_part_count
+
+
 def test_no_row_is_lost_or_duplicated_under_faults():
     command = [sys.executable, REPOSITORY_ROOT / "scripts/duckdb_workload.py", "--duration-s=40"]
     command += ["--connection-count=2", "--ambiguous-fraction=0.1", "--change-fraction=0.1"]
