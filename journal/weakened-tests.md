@@ -192,3 +192,5 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `RepeatBudgetTest` and `RetryBudgetTest` are now `LinkMonitorTest` and `RedundancyBudgetTest` | Equal | They apply the same limits to the classes that replace those budgets. |
 | `HedgedProofCombinesTheRepliesOfItsRounds` is now `ProofCombinesTheRepliesOfLaterRounds` | Equal, not reviewed yet | Proofs are no longer hedged, so a second read starts the second round. The assertions are the same. |
 | No test passes `allow_empty` to a restore, and the client's restore of an empty prefix must succeed | Follows the manual | That is the behavior of 0.4.0 again. The history checker sends these restores beside an older node too. |
+| `test_backup.py` and the backup scenario complete an update with `deed recover --keep-backup` instead of the manual's shell loop | Follows the manual | The loop is gone from the manual. The reproductions still run it. A refusal is now asserted instead of ignored. |
+| The backup scenario's parts have up to three files, and share some with other parts | Stricter | It reaches the reuse of files. Its last step is a whole recovery beside a run. |

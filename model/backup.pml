@@ -1,8 +1,8 @@
 /*
  * Overlapping runs update a backup of two namespaces, each with its own transaction. A run may be
- * killed at any step, and the recovery may commit the stored transactions at any time.
+ * killed at any step, and the recovery may start at any time.
  *
- * Properties (S103):
+ * Properties (S103, S161):
  *   - The namespaces have one state of the source, unless enabled transactions remain.
  *   - No namespace returns to an earlier state.
  *   - A view has each state that a transaction replaces.
@@ -22,6 +22,7 @@ byte claim;
 byte stored_state[2];
 byte pending_state[2];
 bool is_enabled;
+bool is_recovered;
 byte viewed_states[2]; /* one bit for each state */
 
 #ifdef MUTANT_BACKUP_UNFENCED
@@ -61,7 +62,7 @@ active [3] proctype run_backup() {
 #ifdef MUTANT_BACKUP_VIEWS_BEFORE_CLAIM
     d_step { source_state++; state = source_state };
 #endif
-    claim = _pid + 1;
+    d_step { !is_recovered; claim = _pid + 1 };
 #ifndef MUTANT_BACKUP_NO_REPLAY
     for (index : 0 .. 1) {
         d_step { HAS_CLAIM; replay_switch(index) }
@@ -84,9 +85,23 @@ active [3] proctype run_backup() {
     skip
 }
 
+#ifdef MUTANT_BACKUP_RECOVERY_WITHOUT_CLAIM
+#define MAY_RECOVER true
+#else
+#define MAY_RECOVER HAS_CLAIM
+#endif
+
 active proctype recover_backup() {
-    d_step { replay_switch(0) };
-    d_step { replay_switch(1) }
+#ifndef MUTANT_BACKUP_RECOVERY_WITHOUT_CLAIM
+    claim = _pid + 1;
+#endif
+    d_step { MAY_RECOVER; replay_switch(0) };
+    d_step { MAY_RECOVER; replay_switch(1) };
+    d_step {
+        MAY_RECOVER;
+        pending_state[0] = NONE; pending_state[1] = NONE; is_enabled = false;
+        claim = NONE; is_recovered = true
+    }
 }
 
 active proctype check_backup() {

@@ -48,6 +48,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "erasure.pml": [[]],
     "copy_sources.pml": [[]],
     "backup.pml": [[]],
+    "backup_workers.pml": [[]],
     "import.pml": [[]],
     "restore_progress.pml": [["SCENARIO_UNDO"], ["SCENARIO_STATES"]],
     "repeated_segments.pml": [[]],

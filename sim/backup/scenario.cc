@@ -1,16 +1,20 @@
 #include "sim/backup/scenario.h"
 
+#include <absl/time/time.h>
+
 #include <algorithm>
 #include <list>
 #include <ranges>
 #include <utility>
 
 #include "backup/backup.h"
+#include "backup/backup_worker.h"
 #include "backup/destination.h"
+#include "backup/pending_switches.h"
 #include "migration/export.h"
 #include "migration/import.h"
 #include "migration/import_record.h"
-#include "server/transaction_json.h"
+#include "runtime/combinators.h"
 #include "sim/backup/command_process.h"
 #include "sim/backup/oracle.h"
 #include "sim/cluster/cluster.h"
@@ -20,23 +24,22 @@ namespace {
 
 using Clients = std::vector<NodeClient>;
 
+enum class BackupMode : uint8_t { kSole, kShared, kFollowing };
+
 constexpr size_t kMaxProcessCount = 4;
 constexpr const char* kExportedTable = "a.0";
 // The store applies its delayed writes within this time.
 constexpr Duration kRecoveryDelay = 5s;
 
-// The loop of "Recovery" in docs/backup.md.
+// No run may have claimed the destination yet.
 Task<Status> CommitPendingTransactions(const Clients& clients) {
-  DEED_CO_ASSIGN_OR_RETURN(PoolContent backup, co_await ReadPoolContent(clients.front()));
-  for (const auto& [name, part] : backup[kBackupNamespace]) {
-    if (name.starts_with("pending/")) {
-      DEED_CO_ASSIGN_OR_RETURN(const Json json, ParseJsonObject(part.files.at("transaction.json")));
-      DEED_CO_ASSIGN_OR_RETURN(auto mutations,
-                               DecodeMutations(json, [](const std::string&) { return nullptr; }));
-      DEED_CO_RETURN_IF_ERROR((co_await clients.front().Commit(std::move(mutations))).status());
-    }
-  }
-  co_return Status();
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_backup, co_await CanHavePendingSwitches(clients.front()));
+  co_return is_backup ? (co_await RecoverBackup(clients.front(), /*keeps_backup=*/true)).status()
+                      : Status();
+}
+
+Task<Status> RecoverDestination(const Clients& clients) {
+  co_return (co_await RecoverBackup(clients.front(), /*keeps_backup=*/false)).status();
 }
 
 class BackupScenario {
@@ -69,6 +72,7 @@ class BackupScenario {
     destination_.server.SetFaults({});
     scheduler_.RunFor(kRecoveryDelay);
     FinishProcesses();
+    RecoverBesideRun();
     workload_.Stop();
     ExpectSuccess(writer);
     CheckRecoveredPool();
@@ -119,7 +123,15 @@ class BackupScenario {
     if (processes_.size() >= kMaxProcessCount) {
       DisturbRandomProcess();
     } else if (random_.DrawBool(0.55)) {
-      StartBackup(random_.DrawBool(0.3) ? random_.DrawElement(kDatabases) : "");
+      const std::string prefix = random_.DrawBool(0.3) ? random_.DrawElement(kDatabases) : "";
+      const BackupMode mode = random_.DrawOneOf(
+          {BackupMode::kSole, BackupMode::kSole, BackupMode::kShared, BackupMode::kFollowing});
+      for (uint64_t count = mode == BackupMode::kSole ? 1 : random_.DrawInteger(1, 3); count > 0;
+           --count) {
+        StartBackup(prefix, mode);
+      }
+    } else if (random_.DrawBool(0.1)) {
+      StartProcess(kBackupOwnerPrefix, {&destination_}, CommitPendingTransactions);
     } else if (random_.DrawBool(0.7) || std::ranges::any_of(processes_, is_export)) {
       StartImport(source_, random_.DrawElement(kDatabases),
                   random_.DrawBool(0.3) ? Share{random_.DrawInteger(1, 2), 2} : Share());
@@ -174,21 +186,75 @@ class BackupScenario {
 
   PipelineOptions DrawPipelineOptions() { return {.concurrency = random_.DrawSize(1, 64)}; }
 
-  CommandProcess& StartBackup(const std::string& prefix) {
-    BackupOptions options{.source_location = {"s3://deed/pool", "http://source"},
-                          .prefix = prefix,
-                          .lease = 60s,
-                          .pipeline = {.concurrency = random_.DrawSize(4, 256)}};
+  CommandProcess& StartBackup(const std::string& prefix, BackupMode mode = BackupMode::kSole) {
+    BackupOptions options{
+        .source_location = {"s3://deed/pool", "http://source"},
+        .prefix = prefix,
+        .lease = 60s,
+        .pipeline = {.concurrency = random_.DrawSize(4, 256)},
+        .sharing = {.worker_timeout = 10s, .window_bytes = random_.DrawSize(4096, 1 << 20)},
+        .min_indexed_part_bytes = random_.DrawSize(16, 4096)};
     if (random_.DrawBool(0.8)) {
       options.switch_limits = {random_.DrawSize(3, 40), random_.DrawSize(1, 8)};
     }
-    const auto write_backup = [this, options](const Clients& clients) -> Task<Status> {
+    const auto write_backup = [this, options, mode](const Clients& clients) -> Task<Status> {
+      if (mode != BackupMode::kSole) {
+        co_return co_await RunWorker(clients, options, mode == BackupMode::kFollowing);
+      }
       const TablePositions start_positions = workload_.history().acknowledged_positions();
       DEED_CO_RETURN_IF_ERROR((co_await WriteBackup(clients[0], clients[1], options)).status());
       oracle_.RecordCompletedBackup(options.prefix, start_positions);
       co_return Status();
     };
     return StartProcess(kBackupOwnerPrefix, {&source_, &destination_}, write_backup);
+  }
+
+  Task<Status> RunWorker(const Clients& clients, BackupOptions options, bool follows) {
+    const auto record_run = [&](const Result<Json>& report) {
+      if (report.ok()) {
+        oracle_.RecordCompletedBackup(options.prefix, GetPositionsBefore(*report));
+      }
+    };
+    BackupWorker worker(clients[0], clients[1], options);
+    if (follows) {
+      Runtime& runtime = clients[0].runtime();
+      const TimePoint end_time = runtime.GetTime() + random_.DrawDuration(5s, 30s);
+      co_return (co_await RunWithDeadline(runtime, worker.FollowSource(2s, record_run), end_time))
+          .value_or(Status());
+    }
+    const Result<Json> report = co_await worker.CompleteRun();
+    record_run(report);
+    co_return report.status();
+  }
+
+  // The lag of a backup is measured from this instant, so it must have all that precedes it.
+  TablePositions GetPositionsBefore(const Json& report) const {
+    absl::Time time;
+    DEED_CHECK(
+        absl::ParseTime(absl::RFC3339_full, GetString(report, "earliest_instant"), &time, nullptr));
+    return workload_.GetPositionsBefore(static_cast<uint64_t>(absl::ToUnixMillis(time)));
+  }
+
+  // The other workers complete a run, whichever of them is killed or paused.
+  void RunDisturbedWorkers() {
+    std::vector<CommandProcess*> workers;
+    for (uint64_t count = random_.DrawInteger(2, 4); count > 0; --count) {
+      workers.push_back(&StartBackup("", BackupMode::kShared));
+    }
+    scheduler_.RunFor(random_.DrawDuration(1s, 6s));
+    std::swap(random_.DrawElement(workers), workers.back());
+    CommandProcess& victim = *workers.back();
+    workers.pop_back();
+    reporter_.Trace("{} is disturbed", victim.server_id());
+    if (random_.DrawBool(0.5)) {
+      victim.Pause(/*pauses_nodes=*/random_.DrawBool(0.5));
+    } else {
+      RemoveProcess(victim);
+    }
+    for (const CommandProcess* worker : workers) {
+      ExpectSuccess(*worker);
+    }
+    ExpectSuccess(StartBackupCheck());
   }
 
   CommandProcess& StartImport(const PoolEnvironment& pool, const std::string& database,
@@ -272,6 +338,9 @@ class BackupScenario {
     }
     ExpectSuccess(StartBackupCheck());
     RepeatImports(source_);
+    if (random_.DrawBool(0.5)) {
+      RunDisturbedWorkers();
+    }
     ExpectSuccess(StartBackup(random_.DrawBool(0.4) ? random_.DrawElement(kDatabases) : ""));
     ExpectSuccess(StartBackupCheck());
     std::ranges::for_each(processes_, &CommandProcess::Resume);
@@ -306,8 +375,28 @@ class BackupScenario {
         }));
   }
 
+  // S161: the recovery may overtake a run at any step.
+  void RecoverBesideRun() {
+    CommandProcess& backup = StartBackup("");
+    const bool waits_for_switch = random_.DrawBool(0.7);
+    scheduler_.RunUntil([&] {
+      return backup.has_exited() || !waits_for_switch ||
+             backup.GetCounters().contains("backup.stored_switches");
+    });
+    scheduler_.RunFor(random_.DrawDuration(1ms, waits_for_switch ? 500ms : 5s));
+    backup.Pause(/*pauses_nodes=*/false);
+    const CommandProcess& recovery =
+        StartProcess(kBackupOwnerPrefix, {&destination_}, RecoverDestination);
+    scheduler_.RunFor(random_.DrawDuration(1ms, 2s));
+    backup.Resume();
+    WaitForExit(backup);
+    WaitForExit(recovery);
+    if (!recovery.exit_status().ok()) {  // The run has claimed the destination after it.
+      ExpectSuccess(StartProcess(kBackupOwnerPrefix, {&destination_}, RecoverDestination));
+    }
+  }
+
   void CheckRecoveredPool() {
-    ExpectSuccess(StartProcess(kBackupOwnerPrefix, {&destination_}, CommitPendingTransactions));
     ExpectSuccess(StartBackupCheck());
     PoolContent content = RepeatImports(destination_);
     // A backup of version 0.4 has no markers. The first import must not make the second trust them.

@@ -7,6 +7,7 @@ namespace deed::sim {
 namespace {
 
 constexpr int kTablesPerDatabase = 3;
+constexpr std::array kPaths = {"a", "b", "c"};
 
 std::vector<std::string> GetTableNames() {
   std::vector<std::string> names;
@@ -72,7 +73,16 @@ BackupWorkload::PlannedTransaction BackupWorkload::PlanTransaction(const std::st
   const std::string table = draw_table();
   NamespaceContent& parts = change_table(table);
   const auto put_part = [&](const std::string& name) {
-    parts[name] = {{{"data", DrawBytes()}, {"empty", ""}}, {{"origin", CreateName()}}};
+    PartContent content{{{"empty", ""}}, {{"origin", CreateName()}}};
+    // As in a derived part, it shares some files with another.
+    if (const NamespaceContent& others = history_.GetLatestContent(draw_table());
+        !others.empty() && random_.DrawBool(0.5)) {
+      content.files = random_.DrawElement(others).second.files;
+      content.files.erase(random_.DrawElement(kPaths));
+    }
+    content.files[random_.DrawElement(kPaths)] = DrawBytes();
+    content.files.try_emplace(random_.DrawElement(kPaths), DrawBytes());
+    parts[name] = std::move(content);
     plan.mutations.emplace_back(
         Put{table, name, nullptr, {}, /*overwrite=*/true, parts[name].attributes});
   };
@@ -108,6 +118,7 @@ Task<Status> BackupWorkload::ChangeTables(const NodeClient& node, const std::str
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
                            co_await CommitUntilResolved(node, std::move(plan.mutations)));
   history_.EndTransaction(outcome.kind == OutcomeKind::kCommitted);
+  positions_by_time_ms_[node.runtime().GetWallTimeMs()] = history_.acknowledged_positions();
   for (const auto& [name, content] : plan.changes) {
     reporter_.Trace("{} is at position {}", name, history_.acknowledged_positions().at(name));
   }

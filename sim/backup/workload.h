@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <iterator>
 #include <map>
 #include <string>
 #include <vector>
@@ -30,6 +31,10 @@ class BackupWorkload {
   void Stop() { is_stopped_ = true; }
 
   const TableHistory& history() const { return history_; }
+  // Returns the positions that were acknowledged before that wall-clock time.
+  const TablePositions& GetPositionsBefore(uint64_t time_ms) const {
+    return std::prev(positions_by_time_ms_.lower_bound(time_ms))->second;
+  }
   MemorySource& GetImportSource(const std::string& database) {
     return import_sources_.at(database);
   }
@@ -50,6 +55,8 @@ class BackupWorkload {
   RandomSource& random_;
   Reporter& reporter_;
   TableHistory history_;
+  std::map<uint64_t, TablePositions> positions_by_time_ms_ = {
+      {0, history_.acknowledged_positions()}};
   std::map<std::string, MemorySource> import_sources_;  // By database.
   uint64_t name_count_ = 0;
   bool is_stopped_ = false;

@@ -3,10 +3,12 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 #include <utility>
 #include <vector>
 
+#include "backup/content_reuse.h"
 #include "backup/destination.h"
 #include "backup/namespace_plan.h"
 #include "backup/namespace_switch.h"
@@ -14,17 +16,21 @@
 #include "backup/pending_switches.h"
 #include "backup/source_markers.h"
 #include "backup/source_views.h"
+#include "backup/task_scheduler.h"
 #include "base/errors.h"
 #include "base/names.h"
 
 namespace deed {
 namespace {
 
+constexpr Duration kClaimCheckInterval = 2s;
+
 // One run, between the claim of the destination and the switch of its namespaces.
 class BackupRun {
  public:
-  BackupRun(const NodeClient& source, Destination& destination, const BackupOptions& options)
-      : source_(source), destination_(destination), options_(options) {}
+  BackupRun(const NodeClient& source, Destination& destination, const BackupOptions& options,
+            bool is_shared)
+      : source_(source), destination_(destination), options_(options), is_shared_(is_shared) {}
 
   // Returns the report.
   Task<Result<Json>> UpdateDestination() {
@@ -56,13 +62,67 @@ class BackupRun {
                              co_await PlanNamespaces(source_, views.views(), destination_.pool(),
                                                      options_.pipeline.concurrency));
     ReportPlans();
+    DEED_CO_RETURN_IF_ERROR(co_await SelectBaseParts(source_, destination_, plans_, options_));
     std::erase_if(plans_, [](const NamespacePlan& plan) { return !plan.has_changes(); });
-    DEED_CO_ASSIGN_OR_RETURN(const CopyReport copies,
-                             co_await StageParts(source_, destination_, plans_, options_.pipeline));
+    DEED_CO_RETURN_IF_ERROR(co_await StageParts());
+    ReportCopies();
+    co_return Status();
+  }
+
+  Task<Status> StageParts() {
+    // The parts whose bases are added parts follow all others.
+    std::array<std::vector<StagingJob>, 2> phases;
+    for (NamespacePlan& plan : plans_) {
+      if (plan.has_import_markers) {
+        DEED_CO_RETURN_IF_ERROR(co_await StageImportMarkers(destination_, plan));
+        continue;
+      }
+      for (AddedPart& part : plan.added_parts) {
+        const bool is_dependent = part.base && part.base->namespace_name == kBackupNamespace;
+        phases.at(is_dependent ? 1 : 0).push_back({plan.namespace_name, &part});
+      }
+    }
+    next_claim_check_time_ = source_.runtime().GetTime() + kClaimCheckInterval;
+    StagingPipeline pipeline(source_, destination_.pool(), destination_.process_id(),
+                             options_.pipeline, [this] { return CheckClaimPeriodically(); });
+    TaskScheduler scheduler(destination_, pipeline, options_.sharing);
+    for (const std::vector<StagingJob>& jobs : phases) {
+      DEED_CO_RETURN_IF_ERROR(
+          co_await (is_shared_ ? scheduler.StageParts(jobs) : pipeline.AddJobs(jobs)));
+      DEED_CO_RETURN_IF_ERROR(co_await pipeline.Finish());
+    }
+    report_["workers"] = std::max<size_t>(scheduler.GetWorkerCount(), 1);
+    co_return Status();
+  }
+
+  // Ends a run that a later one has superseded.
+  Task<Status> CheckClaimPeriodically() {
+    Runtime& runtime = source_.runtime();
+    if (runtime.GetTime() < next_claim_check_time_) {
+      co_return Status();
+    }
+    const Status status = co_await destination_.CheckClaim();
+    next_claim_check_time_ = runtime.GetTime() + kClaimCheckInterval;
+    co_return IsTransient(status.code()) ? Status() : status;
+  }
+
+  void ReportCopies() {
+    CopyReport copies;
+    uint64_t reused_bytes = 0;
+    for (const NamespacePlan& plan : plans_) {
+      for (const AddedPart& part : plan.added_parts) {
+        DEED_CHECK(part.staged.has_value() != plan.has_import_markers);
+        if (part.staged) {
+          ++(part.staged->is_resumed ? copies.skipped_part_count : copies.copied_part_count);
+          copies.copied_bytes += part.staged->is_resumed ? 0 : part.size;
+          reused_bytes += part.staged->reused_bytes;
+        }
+      }
+    }
     report_.update({{"copied_parts", copies.copied_part_count},
                     {"copied_bytes", copies.copied_bytes},
+                    {"reused_bytes", reused_bytes},
                     {"resumed_parts", copies.skipped_part_count}});
-    co_return Status();
   }
 
   // A pool keeps listing a namespace that it has dropped. One that is missing indicates a damaged
@@ -112,7 +172,9 @@ class BackupRun {
   const NodeClient& source_;
   Destination& destination_;
   const BackupOptions& options_;
+  const bool is_shared_;
   std::vector<NamespacePlan> plans_;
+  TimePoint next_claim_check_time_;
   Json report_;
 };
 
@@ -132,13 +194,30 @@ Task<Result<Json>> WriteBackup(const NodeClient& source, const NodeClient& desti
                                BackupOptions options) {
   Destination target(destination, options.undo_period);
   DEED_CO_RETURN_IF_ERROR(co_await target.Claim(source, options.source_location, options.adopts));
-  Result<Json> report = co_await BackupRun(source, target, options).UpdateDestination();
+  Result<Json> report = co_await UpdateDestination(source, target, options, /*is_shared=*/false);
   if (report.ok() || IsTransient(report.code())) {
     co_return report;
   }
   // The changes of a later run can cause any error in this one.
   const Status claim_status = co_await target.CheckClaim();
   co_return claim_status.code() == StatusCode::kPreconditionFailed ? claim_status : report.status();
+}
+
+Task<Result<Json>> UpdateDestination(const NodeClient& source, Destination& destination,
+                                     const BackupOptions& options, bool is_shared) {
+  co_return co_await BackupRun(source, destination, options, is_shared).UpdateDestination();
+}
+
+Task<Result<Json>> RecoverBackup(const NodeClient& pool, bool keeps_backup) {
+  Destination destination(pool, BackupOptions().undo_period);
+  // S161: otherwise a run could enable its transactions after these were read.
+  DEED_CO_RETURN_IF_ERROR(co_await destination.ClaimForRecovery());
+  DEED_CO_RETURN_IF_ERROR(co_await CompletePendingSwitches(destination));
+  DEED_CO_ASSIGN_OR_RETURN(const std::string report, co_await ReadStoredReport(pool));
+  if (!keeps_backup) {
+    DEED_CO_RETURN_IF_ERROR(co_await destination.EndBackup());
+  }
+  co_return ParseJsonObject(report.empty() ? "{}" : report);
 }
 
 }  // namespace deed

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
 #include <string>
 
 #include "copy/part_pipeline.h"
@@ -26,6 +27,13 @@ struct SwitchLimits {
   size_t max_namespace_count = kMaxNamespacesPerTransaction - 1;
 };
 
+struct SharingOptions {
+  // A worker without a heartbeat for this time loses its tasks, or the lead of its run.
+  std::chrono::milliseconds worker_timeout = std::chrono::seconds(20);
+  // The bytes of the unfinished tasks of one worker. The simulator lowers it.
+  uint64_t window_bytes = uint64_t{1} << 30;
+};
+
 struct BackupOptions {
   SourceLocation source_location = {};
   std::string prefix = {};  // Of the namespaces.
@@ -37,6 +45,9 @@ struct BackupOptions {
   std::chrono::milliseconds undo_period = CollectorOptions().undo_period;
   PipelineOptions pipeline = {};
   SwitchLimits switch_limits = {};
+  SharingOptions sharing = {};
+  // A smaller part reuses only a part with the same manifest id. The simulator lowers it.
+  uint64_t min_indexed_part_bytes = uint64_t{1} << 20;
 };
 
 }  // namespace deed

@@ -4,6 +4,8 @@
 #include <optional>
 #include <utility>
 
+#include "backup/pending_switches.h"
+#include "backup/run_roster.h"
 #include "backup/source_markers.h"
 #include "base/bytes.h"
 #include "base/errors.h"
@@ -18,22 +20,26 @@ namespace deed {
 namespace {
 
 constexpr const char* kAssemblyPrefix = ".deed-backup/";
+constexpr const char* kReportName = "completed";
+constexpr const char* kReportPath = "report.json";
 constexpr const char* kSourceAttribute = "source_pool_id";
 constexpr const char* kUrlAttribute = "source_url";
 constexpr const char* kEndpointAttribute = "source_endpoint";
 constexpr const char* kDirectoryAttribute = "source_directory";
 constexpr const char* kMarkerAttribute = "source_marker";
 
-Status MakeLostClaimError() {
-  return {StatusCode::kPreconditionFailed,
-          "a later backup has claimed the destination, or it is no longer a backup"};
-}
-
 Status CheckCommitted(const Result<Outcome>& outcome, StatusCode refusal_code) {
   return !outcome.ok() || outcome->kind == OutcomeKind::kCommitted
              ? outcome.status()
              : MakeError(refusal_code, "the destination refused a transaction: {}",
                          outcome->message);
+}
+
+// The loser of a race for the claim tries again, and so becomes the later run.
+Status RequireClaimed(const Result<bool>& is_claimed) {
+  return is_claimed.ok() && !*is_claimed
+             ? Status(StatusCode::kUnavailable, "other runs keep claiming the destination")
+             : is_claimed.status();
 }
 
 bool IsBackupNamespace(std::string_view namespace_name) {
@@ -71,6 +77,19 @@ std::string GetStagedName(std::string_view version_digest) {
   return kStagedPrefix + EncodeHex(version_digest);
 }
 
+std::string CreateProcessId(Runtime& runtime) {
+  return EncodeHex(ViewBytes(runtime.GenerateBytes<8>()));
+}
+
+Status MakeLostClaimError() {
+  return {StatusCode::kPreconditionFailed,
+          "a later backup has claimed the destination, or it is no longer a backup"};
+}
+
+Task<Result<std::string>> ReadStoredReport(const NodeClient& pool) {
+  return pool.ReadFileOrEmpty(kBackupNamespace, kReportName, kReportPath);
+}
+
 Result<std::string> GetBoundVersion(const Result<Outcome>& outcome) {
   DEED_RETURN_IF_ERROR(CheckCommitted(outcome, StatusCode::kUnavailable));
   DEED_CHECK(outcome->parts.size() == 1);
@@ -103,14 +122,27 @@ Status CheckClaimedSource(Attributes claim, const std::string& pool_id,
       QuoteText(claim[kUrlAttribute]), QuoteText(claim[kEndpointAttribute]));
 }
 
-Task<Status> Destination::Claim(const NodeClient& source, const SourceLocation& location,
-                                bool adopts) {
-  // The loser of a race for the claim tries again, and so becomes the later run.
-  co_return co_await pool_.RunWithRetries([&] { return TryClaim(source, location, adopts); });
+Task<Status> CheckBackupOfSource(const NodeClient& pool, const NodeClient& source,
+                                 const SourceLocation& location) {
+  DEED_CO_ASSIGN_OR_RETURN(const auto claim, co_await pool.FindPart(kBackupNamespace, kClaimName));
+  if (!claim) {
+    co_return MakeLostClaimError();
+  }
+  co_return CheckClaimedSource(claim->attributes, (co_await source.DescribePool()).id, location,
+                               /*adopts=*/false);
 }
 
-Task<Status> Destination::TryClaim(const NodeClient& source, const SourceLocation& location,
-                                   bool adopts) {
+Task<Status> Destination::Claim(const NodeClient& source, const SourceLocation& location,
+                                bool adopts) {
+  co_return co_await pool_.RunWithRetries([&]() -> Task<Status> {
+    co_return RequireClaimed(
+        co_await ClaimIfElected(source, location, adopts, {CreateRosterDrop()}));
+  });
+}
+
+Task<Result<bool>> Destination::ClaimIfElected(const NodeClient& source,
+                                               const SourceLocation& location, bool adopts,
+                                               std::vector<Mutation> election) {
   const PoolDescription source_pool = co_await source.DescribePool();
   if (source_pool.id == (co_await pool_.DescribePool()).id) {
     co_return MakeError(StatusCode::kInvalidArgument,
@@ -118,19 +150,45 @@ Task<Status> Destination::TryClaim(const NodeClient& source, const SourceLocatio
                         source_pool.id);
   }
   DEED_CO_ASSIGN_OR_RETURN(const auto claim, co_await pool_.FindPart(kBackupNamespace, kClaimName));
-  DEED_CO_RETURN_IF_ERROR(
-      claim ? CheckClaimedSource(claim->attributes, source_pool.id, location, adopts)
-            : co_await CheckUnclaimedPool(source_pool, adopts));
+  // The claim of a recovery that has found none has no attributes.
   claim_attributes_ = claim ? claim->attributes : Attributes();
+  DEED_CO_RETURN_IF_ERROR(
+      claim_attributes_.empty()
+          ? co_await CheckUnclaimedPool(source_pool, adopts)
+          : CheckClaimedSource(claim_attributes_, source_pool.id, location, adopts));
   DEED_CO_RETURN_IF_ERROR(co_await CheckSourceMarker(source, GetSourceMarker()));
   claim_attributes_[kSourceAttribute] = source_pool.id;
   claim_attributes_[kUrlAttribute] = location.url;
   claim_attributes_[kEndpointAttribute] = location.endpoint;
   claim_attributes_[kDirectoryAttribute] = location.cluster_directory;
-  DEED_CO_ASSIGN_OR_RETURN(const Put put,
+  co_return co_await ReplaceClaim(claim, std::move(election));
+}
+
+Task<Status> Destination::ClaimForRecovery() {
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_backup, co_await CanHavePendingSwitches(pool_));
+  if (!is_backup) {
+    co_return Status(StatusCode::kPreconditionFailed,
+                     "the pool is no backup, or it has been recovered already");
+  }
+  co_return co_await pool_.RunWithRetries([this]() -> Task<Status> {
+    DEED_CO_ASSIGN_OR_RETURN(const auto claim,
+                             co_await pool_.FindPart(kBackupNamespace, kClaimName));
+    claim_attributes_ = claim ? claim->attributes : Attributes();
+    co_return RequireClaimed(co_await ReplaceClaim(claim, {CreateRosterDrop()}));
+  });
+}
+
+Task<Result<bool>> Destination::ReplaceClaim(const std::optional<Part>& claim,
+                                             std::vector<Mutation> mutations) {
+  DEED_CO_ASSIGN_OR_RETURN(mutations.emplace_back(),
                            CreateClaim(claim ? std::optional(claim->info.version) : std::nullopt));
-  DEED_CO_ASSIGN_OR_RETURN(claim_version_, GetBoundVersion(co_await pool_.TryCommit({put})));
-  co_return Status();
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await pool_.Commit(std::move(mutations)));
+  const auto bound = std::ranges::find(outcome.parts, kClaimName, &BoundName::name);
+  if (bound == outcome.parts.end()) {
+    co_return false;
+  }
+  claim_version_ = bound->version;
+  co_return true;
 }
 
 // It has no file, so no lost payload makes a repair remove it.
@@ -240,10 +298,19 @@ Task<Status> Destination::RemoveRestoreRecords() const {
 Task<Status> Destination::CompleteRun(std::string report) const {
   DEED_CO_RETURN_IF_ERROR(co_await RemoveRestoreRecords());
   DEED_CO_ASSIGN_OR_RETURN(const Put record,
-                           co_await CreateRecord("completed", "report.json", std::move(report)));
+                           co_await CreateRecord(kReportName, kReportPath, std::move(report)));
   DEED_CO_RETURN_IF_ERROR(co_await CommitFenced({record}));
   DEED_CO_RETURN_IF_ERROR(
       co_await CommitFenced({Drop{kBackupNamespace, kStagedPrefix, /*is_permanent=*/true}}));
+  co_return co_await RemoveAssembledStates();
+}
+
+Task<Status> Destination::EndBackup() const {
+  DEED_CO_RETURN_IF_ERROR(co_await RemoveAssembledStates());
+  co_return co_await CommitFenced({Drop{kBackupNamespace, "", /*is_permanent=*/true}});
+}
+
+Task<Status> Destination::RemoveAssembledStates() const {
   DEED_CO_ASSIGN_OR_RETURN(const auto assembly_names,
                            co_await pool_.ListNamespaces(kAssemblyPrefix));
   for (const std::string& name : assembly_names) {

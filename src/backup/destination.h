@@ -30,6 +30,13 @@ std::string GetAssemblyNamespace(std::string_view namespace_name);
 // Returns the name in kBackupNamespace of the verified copy of a source version.
 std::string GetStagedName(std::string_view version_digest);
 
+// Returns a random id, which is valid in a name.
+std::string CreateProcessId(Runtime& runtime);
+Status MakeLostClaimError();
+
+// Returns the JSON of the report of the latest complete run, or no bytes if there is none.
+Task<Result<std::string>> ReadStoredReport(const NodeClient& pool);
+
 // Returns the version of the only name that the transaction has bound. A refusal is transient.
 Result<std::string> GetBoundVersion(const Result<Outcome>& outcome);
 
@@ -37,6 +44,10 @@ Result<std::string> GetBoundVersion(const Result<Outcome>& outcome);
 // `pool_id`, and also for its `location` unless `adopts` is set.
 Status CheckClaimedSource(Attributes claim, const std::string& pool_id,
                           const SourceLocation& location, bool adopts);
+
+// The same check for the current claim of `pool`.
+Task<Status> CheckBackupOfSource(const NodeClient& pool, const NodeClient& source,
+                                 const SourceLocation& location);
 
 class Destination {
  public:
@@ -48,6 +59,12 @@ class Destination {
   // backup of `source`, and `source` has the marker that the backup has recorded. See BackupOptions
   // for `adopts`. A refusal changes nothing.
   Task<Status> Claim(const NodeClient& source, const SourceLocation& location, bool adopts);
+  // Like Claim, in one transaction with `election`. Returns false if that is refused, or if another
+  // run claims the destination meanwhile.
+  Task<Result<bool>> ClaimIfElected(const NodeClient& source, const SourceLocation& location,
+                                    bool adopts, std::vector<Mutation> election);
+  // Like Claim, without a source. Fails unless the pool has a claim or enabled transactions.
+  Task<Status> ClaimForRecovery();
   // Fails with kPreconditionFailed after a later run's Claim.
   Task<Status> CheckClaim() const;
 
@@ -71,17 +88,24 @@ class Destination {
   // Stores `report`, and removes the staged parts and the assembled states of all runs.
   Task<Status> CompleteRun(std::string report) const;
 
+  // Removes the claim and all other state of the backup, which must have no pending transaction.
+  Task<Status> EndBackup() const;
+
   const NodeClient& pool() const { return pool_; }
-  const std::string& claim_version() const { return claim_version_; }
+  const std::string& process_id() const { return process_id_; }
 
  private:
-  Task<Status> TryClaim(const NodeClient& source, const SourceLocation& location, bool adopts);
+  // Returns false if `claim`, which is the stored one, has changed, or `mutations` are refused.
+  Task<Result<bool>> ReplaceClaim(const std::optional<Part>& claim,
+                                  std::vector<Mutation> mutations);
   Task<Status> CheckUnclaimedPool(const PoolDescription& source, bool adopts) const;
   Result<Put> CreateClaim(std::optional<std::string> if_version) const;
   Task<Status> RemoveRestoreRecords() const;
+  Task<Status> RemoveAssembledStates() const;
 
   const NodeClient& pool_;
   const std::chrono::milliseconds undo_period_;
+  const std::string process_id_ = CreateProcessId(pool_.runtime());
   Attributes claim_attributes_;
   std::string claim_version_;
 };

@@ -21,21 +21,8 @@ constexpr size_t kDigestBytes = 16;
 constexpr const char* kRecordPrefix = "versions/";
 constexpr const char* kRecordPath = "digests";
 
-struct StoredPart {
-  std::string name;
-  std::string version;
-  std::string manifest_id;
-  OperationId operation_id;
-};
-
 std::string ComputeDigest(std::string_view bytes) {
   return std::string(ViewBytes(ComputeSha256(bytes)).substr(0, kDigestBytes));
-}
-
-// A manifest id alone would miss a change of the attributes.
-std::string ComputeVersionDigest(const std::string& namespace_name, const PartInfo& info) {
-  return ComputeDigest(namespace_name + '\0' + info.name + '\0' + info.version + '\0' +
-                       info.manifest_id);
 }
 
 // An entry also identifies the copy, since a repair may roll back a namespace without its record.
@@ -67,6 +54,11 @@ Task<Result<Sha256Digest>> VisitStoredParts(const NodeClient& destination,
   co_return hash.Finish();
 }
 
+ListedPart TakeListedFields(PartInfo& info) {
+  return {std::move(info.name), std::move(info.version), std::move(info.manifest_id), info.size,
+          info.sequence};
+}
+
 Status MakeChangeError(const NamespacePlan& plan) {
   return MakeError(StatusCode::kPreconditionFailed,
                    "namespace {} of the destination has changed during the backup",
@@ -83,8 +75,7 @@ class NamespacePlanner {
   Task<Result<NamespacePlan>> CreatePlan(const NodeClient& source, const NodeClient& destination) {
     const std::string& namespace_name = view_.namespace_name;
     const auto add_stored_part = [this](PartInfo info) {
-      stored_parts_.push_back({std::move(info.name), std::move(info.version),
-                               std::move(info.manifest_id), info.operation_id});
+      stored_parts_.push_back({TakeListedFields(info), info.operation_id});
     };
     DEED_CO_ASSIGN_OR_RETURN(
         plan_.stored_digest,
@@ -141,12 +132,8 @@ class NamespacePlanner {
       return;
     }
     plan_.added_parts.push_back(
-        {.name = std::move(info.name),
-         .version = std::move(info.version),
-         .version_digest = std::move(digest),
-         .size = info.size,
-         .sequence = info.sequence,
-         .replaced_version = stored != nullptr ? std::optional(stored->version) : std::nullopt});
+        {TakeListedFields(info), std::move(digest),
+         stored != nullptr ? std::optional(stored->version) : std::nullopt});
   }
 
   void PlanUnmatchedPart(const StoredPart& stored) {
@@ -159,25 +146,29 @@ class NamespacePlanner {
 
   bool IsRecordedCopy(const StoredPart& stored, const PartInfo& info,
                       const std::string& version_digest) const {
-    const auto has_entry = [this](std::string_view entry) {
-      return std::ranges::binary_search(record_entries_, entry);
-    };
-    // The entries of version 0.3 are the digests themselves.
-    return has_entry(ComputeRecordEntry(version_digest, stored.operation_id)) ||
-           (has_entry(version_digest) && stored.manifest_id == info.manifest_id);
+    // A copy of version 0.4 or earlier has another sequence. It is the base of its replacement.
+    return stored.sequence == info.sequence &&
+           std::ranges::binary_search(record_entries_, std::string_view(ComputeRecordEntry(
+                                                           version_digest, stored.operation_id)));
   }
 
   const View& view_;
   const std::set<std::string>& marker_prefixes_;
   NamespacePlan plan_{.namespace_name = view_.namespace_name,
                       .has_import_markers = IsMarkerNamespace(view_.namespace_name)};
-  std::vector<StoredPart> stored_parts_;
+  std::vector<StoredPart>& stored_parts_ = plan_.stored_parts;
   size_t next_index_ = 0;  // In `stored_parts_`.
   std::string record_;
   std::vector<std::string_view> record_entries_;
 };
 
 }  // namespace
+
+// A manifest id alone would miss a change of the attributes.
+std::string ComputeVersionDigest(const std::string& namespace_name, const PartInfo& info) {
+  return ComputeDigest(namespace_name + '\0' + info.name + '\0' + info.version + '\0' +
+                       info.manifest_id);
+}
 
 Task<Result<std::vector<NamespacePlan>>> PlanNamespaces(const NodeClient& source,
                                                         const std::vector<View>& views,

@@ -11,15 +11,37 @@
 
 namespace deed {
 
-// A version of the source that the previous backup lacks.
-struct AddedPart {
+struct ListedPart {
   std::string name;
   std::string version;
-  std::string version_digest;  // Binary. It identifies the version within the source's pool.
+  std::string manifest_id;
   uint64_t size = 0;
   uint64_t sequence = 0;
-  uint64_t manifest_bytes = 0;  // Of its copy. It is set when the part is staged.
+};
+
+// A part of the previous backup.
+struct StoredPart : ListedPart {
+  OperationId operation_id;
+};
+
+// A part of the destination; see content_reuse.h.
+struct BasePart {
+  std::string namespace_name;
+  std::string name;
+};
+
+struct StagedCopy {
+  uint64_t manifest_bytes = 0;
+  uint64_t reused_bytes = 0;  // Of the files that it has taken from its base.
+  bool is_resumed = false;    // It existed already.
+};
+
+// A version of the source that the previous backup lacks.
+struct AddedPart : ListedPart {
+  std::string version_digest;  // Binary. It identifies the version within the source's pool.
   std::optional<std::string> replaced_version = {};  // In the destination.
+  std::optional<BasePart> base = {};
+  std::optional<StagedCopy> staged = {};  // A marker of an import has none.
 };
 
 // A part of the previous backup that is the copy of the view's version.
@@ -42,12 +64,15 @@ struct NamespacePlan {
   std::vector<AddedPart> added_parts;
   std::vector<RemovedPart> removed_parts;  // With their versions in the destination.
   std::vector<KeptPart> kept_parts;
-  uint64_t size_bytes = 0;  // Of all parts of the view.
+  std::vector<StoredPart> stored_parts;  // SelectBaseParts frees them.
+  uint64_t size_bytes = 0;               // Of all parts of the view.
   uint64_t stored_part_count = 0;
   Sha256Digest stored_digest = {};  // Of the names and versions in the destination.
   std::optional<NamespaceProperties> properties = {};  // Of the view.
   std::optional<NamespaceProperties> stored_properties = {};
 };
+
+std::string ComputeVersionDigest(const std::string& namespace_name, const PartInfo& info);
 
 // Returns a plan for each view. Fails with kPreconditionFailed if one of these namespaces of the
 // destination has a part that no backup bound.

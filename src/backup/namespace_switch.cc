@@ -82,10 +82,11 @@ std::vector<Batch> CreateChanges(const NamespacePlan& plan, const std::string& n
                       .to_name = part.name,
                       .to_namespace = namespace_name,
                       .sequence = part.sequence};
-    AddToBatches({.mutations = {clone},
-                  .manifest_bytes = part.manifest_bytes + part.name.size(),
-                  .stored_bytes = CountStoredBytes(clone)},
-                 limits, batches);
+    AddToBatches(
+        {.mutations = {clone},
+         .manifest_bytes = part.staged.value_or(StagedCopy()).manifest_bytes + part.name.size(),
+         .stored_bytes = CountStoredBytes(clone)},
+        limits, batches);
   }
   return batches;
 }

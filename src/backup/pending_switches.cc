@@ -127,6 +127,7 @@ size_t CountStoredBytes(const Mutation& mutation) {
 
 Task<Status> StorePendingSwitch(const Destination& destination, size_t index,
                                 std::vector<Mutation>& mutations) {
+  destination.pool().runtime().Count<"backup.stored_switches">();
   const std::string name = kTransactionPrefix + std::to_string(index);
   mutations.emplace_back(Remove{kBackupNamespace, name});
   Json entries = Json::array();
@@ -163,9 +164,10 @@ Task<Status> CheckNoPendingSwitch(const NodeClient& source, const std::string& r
   DEED_CO_RETURN_IF_ERROR(co_await source.VisitParts(
       kBackupNamespace, {.prefix = kCommonPrefix, .revision = revision}, visit_part));
   if (is_enabled && has_transaction) {
-    co_return Status(StatusCode::kPreconditionFailed,
-                     "the source is a backup with pending transactions, so it has only a part of "
-                     "an update; let that update finish, or commit them as for a recovery");
+    co_return Status(
+        StatusCode::kPreconditionFailed,
+        "the source is a backup with pending transactions, so it has only a part of "
+        "an update; let that update finish, or run `deed recover --keep-backup` on it");
   }
   co_return Status();
 }

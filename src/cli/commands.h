@@ -12,6 +12,7 @@ void AddReadCommands(Program& program);
 void AddWatchCommand(Program& program);
 void AddViewCommands(Program& program);
 void AddBackupCommand(Program& program);
+void AddRecoverCommand(Program& program);
 void AddScanCommand(Program& program);
 void AddImportCommand(Program& program);
 void AddExportCommand(Program& program);

@@ -15,6 +15,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddWatchCommand(program);
   deed::AddViewCommands(program);
   deed::AddBackupCommand(program);
+  deed::AddRecoverCommand(program);
   deed::AddScanCommand(program);
   deed::AddImportCommand(program);
   deed::AddExportCommand(program);

@@ -1,10 +1,8 @@
 """`deed backup` follows docs/backup.md."""
 
-import contextlib
 import itertools
 import json
 import os
-import shlex
 import shutil
 import signal
 import subprocess
@@ -12,7 +10,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from documents import find_code_block, replace_placeholders
+from backups import Backup, list_manifest_ids, pause_process, run_merges
 from harness import (
     DEED,
     TIMEOUT_S,
@@ -20,7 +18,6 @@ from harness import (
     create_files,
     format_path,
     run_deed,
-    run_node,
     wait_until,
     write_directory,
 )
@@ -33,86 +30,15 @@ MAX_DIRECT_CHANGE_COUNT = 10_000
 MAX_OLD_MARKER_COUNT = 100
 
 
-class Backup:
-    """A location in the emulator of `store`."""
-
-    def __init__(self, store, log_path, prefix="backup"):
-        self.store = store
-        self.log_path = log_path
-        self.url = f"s3://deed/{prefix}"
-        self.command = ("backup", "--to", self.url, "--to-endpoint", store.endpoint)
-        self.options = ("--pool", self.url, "--endpoint", store.endpoint)
-
-    def run_deed(self, *arguments, **options):
-        return run_deed(*arguments, *self.options, env=self.store.env, **options)
-
-    def get_manual_commands(self, expected_text):
-        placeholders = {"s3://backups/pool": self.url, "https://store.example": self.store.endpoint}
-        block = find_code_block("docs/backup.md", "sh", expected_text)
-        lines = replace_placeholders(block, placeholders).splitlines()
-        return [shlex.split(line)[1:] for line in lines]
-
-    def commit_pending_switches(self, check=True):
-        placeholders = {"s3://backups/pool": self.url, "https://store.example": self.store.endpoint}
-        script = replace_placeholders(
-            find_code_block("docs/backup.md", "sh", "pending/"), placeholders
-        )
-        env = self.store.env | {"PATH": f"{os.path.dirname(DEED)}:{os.environ['PATH']}"}
-        subprocess.run(["sh", "-ec", script], env=create_environment(env), check=check)
-
-    def count_staged_parts(self):
-        page = run_json(self, "ls", ".deed-backup", "--prefix", "staged/")
-        return sum(not part["name"].endswith(".unverified") for part in page["parts"])
-
-    def start_node(self):
-        options = ("--server-id", "recovered", "--listen", "127.0.0.1:0", *self.options)
-        return run_node(self.log_path, *options, env=self.store.env)
-
-    def read_namespaces(self, *namespaces):
-        with self.start_node() as node:
-            return [read_parts(node, namespace) for namespace in namespaces]
-
-
 @pytest.fixture
 def backup(start_cluster, tmp_path):
     return Backup(start_cluster(1, "--in-memory", "--latency", "express"), tmp_path / "node.log")
-
-
-def list_manifest_ids(pool, namespace):
-    return {part["name"]: part["manifest_id"] for part in run_json(pool, "ls", namespace)["parts"]}
 
 
 def commit_as_earlier_run(backup, mutations, directory):
     transaction_path = directory / "transaction.json"
     transaction_path.write_text(json.dumps({"mutations": mutations}))
     backup.run_deed("transaction", transaction_path, "--server-id", "deed-backup-earlier")
-
-
-@contextlib.contextmanager
-def run_merges(node, namespace):
-    """Replaces the two oldest parts with two new ones in a loop. Yields the list of all states."""
-    states = [create_parts(8)]
-    publish_parts(node, namespace, states[0])
-    is_stopped = threading.Event()
-
-    def merge_parts():
-        for index in itertools.takewhile(lambda _: not is_stopped.is_set(), itertools.count()):
-            parts = list(states[-1].items())
-            outputs = {f"merged_{index}_{half}": create_files(2, 3000) for half in range(2)}
-            mutations = [{"type": "remove", "name": name} for name, _ in parts[:2]]
-            for name, files in outputs.items():
-                upload_id = node.stage(namespace, files)
-                mutations.append({"type": "put", "name": name, "upload_id": upload_id})
-            states.append(dict(parts[2:]) | outputs)
-            node.commit(*(each | {"namespace": namespace} for each in mutations)).expect(200)
-
-    with ThreadPoolExecutor(1) as executor:
-        merges = executor.submit(merge_parts)
-        try:
-            yield states
-        finally:
-            is_stopped.set()
-        merges.result(TIMEOUT_S)
 
 
 def test_manual_recovers_a_destroyed_pool_after_kills_under_load(start_cluster, backup):
@@ -150,10 +76,10 @@ def test_manual_recovers_a_destroyed_pool_after_kills_under_load(start_cluster, 
     collection = json.loads(run_deed(*collect_command, "--json", env=backup.store.env).stdout)
     assert collection["deleted_object_count"] > 0
     outputs = [
-        run_deed(*command, env=backup.store.env).stdout
+        run_deed(*command, "--json", env=backup.store.env).stdout
         for command in backup.get_manual_commands("deed fsck")
     ]
-    assert json.loads(outputs[0]) == report
+    assert json.loads(outputs[-1]) == report
     with backup.start_node() as recovered:
         assert read_parts(recovered, "bulk") == new_parts
         assert read_parts(recovered, "merged") in states[first_state_index:]
@@ -198,15 +124,6 @@ def test_later_run_fences_an_earlier_one(start_cluster, backup):
         _, error_output = process.communicate(timeout=TIMEOUT_S)
     assert process.returncode == 1 and b"a later backup has claimed" in error_output, error_output
     assert backup.read_namespaces("t") == [parts]
-
-
-@contextlib.contextmanager
-def pause_process(process):
-    process.send_signal(signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        process.send_signal(signal.SIGCONT)
 
 
 def test_update_copies_only_changed_versions(cluster, namespace, backup):
@@ -610,7 +527,7 @@ def test_replacement_of_a_namespace_is_refused_by_a_foreign_part(
             backup.run_deed("publish", "t", "foreign", write_directory(tmp_path / "part", {}))
             source.set_faults()
         assert b"has written the part" in process.communicate(timeout=TIMEOUT_S)[1]
-    backup.commit_pending_switches(check=False)
+    backup.commit_pending_switches(exit_code=0 if keeps_part else 1)
     backup.run_deed("resolve", "t", "foreign")
     backup.run_deed("rm", "t", "foreign")
     backup.commit_pending_switches()

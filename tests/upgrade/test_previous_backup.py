@@ -50,3 +50,22 @@ def test_pending_switches_are_committed(start_node, store, last_deed, environmen
     run_deed(*BACKUP_COMMAND, env=environment)
     assert list_backup_parts("b") == ["second", "third"]
     run_on_backup(DEED, "fsck", "--verify-data")
+
+
+def test_parts_get_the_sequences_of_the_source(start_node, last_deed, environment):
+    def run_json(*arguments):
+        return json.loads(run_deed(*arguments, "--json", env=environment).stdout)
+
+    def list_sequences(*options):
+        return [part["sequence"] for part in run_json("ls", "t", *options)["parts"]]
+
+    node = start_node(last_deed, "a")
+    for name in "cba":
+        node.publish("t", name, {"f": name.encode()}).expect(200)
+    run_deed(*BACKUP_COMMAND, env=environment, executable=last_deed)
+    node.kill(signal.SIGTERM)
+    start_node(DEED, "a")
+    report = run_json(*BACKUP_COMMAND)
+    assert report["reused_bytes"] == report["copied_bytes"] > 0
+    assert list_sequences("--pool", BACKUP_URL) == list_sequences()
+    assert run_json(*BACKUP_COMMAND)["copied_parts"] == 0

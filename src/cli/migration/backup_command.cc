@@ -1,13 +1,16 @@
-// backup.
+// backup and recover.
 #include <chrono>
+#include <cstdio>
 #include <filesystem>
 #include <memory>
 #include <utility>
 
 #include "backup/backup.h"
+#include "backup/backup_worker.h"
 #include "backup/destination.h"
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/migration/backup_metrics.h"
 #include "cli/migration/copy_loop.h"
 #include "cli/migration/migration_command.h"
 #include "store/store_config.h"
@@ -19,6 +22,10 @@ struct BackupArguments {
   SecondStoreArguments destination;
   BackupOptions options;
   bool allows_empty = false;
+  bool is_shared = false;
+  bool follows = false;
+  std::chrono::milliseconds interval = std::chrono::seconds(10);
+  std::string metrics_address;
 };
 
 // With the source's settings, the copy of a part has the same manifest id.
@@ -82,11 +89,53 @@ Result<std::unique_ptr<Node>> OpenDestination(NodeOptions options, Node& source,
   return node;
 }
 
-Result<ExitCode> RunBackup(const CommonOptions& options, const BackupArguments& arguments) {
-  BackupOptions backup = arguments.options;
-  if (std::cmp_greater(backup.undo_period.count(), kMaxViewLeaseMs)) {
+Status ValidateBackupArguments(const BackupArguments& arguments) {
+  const std::chrono::milliseconds undo_period = arguments.options.undo_period;
+  if (std::cmp_greater(undo_period.count(), kMaxViewLeaseMs)) {
     return MakeError(StatusCode::kInvalidArgument, "--undo-period must be at most {} seconds",
                      kMaxViewLeaseMs / 1000);
+  }
+  constexpr int64_t kMaxRunsPerUndoPeriod = kMaxViewsPerNamespace * 9 / 10;
+  if (arguments.follows && undo_period / arguments.interval > kMaxRunsPerUndoPeriod) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "each run leaves a view of a namespace, so --undo-period must be at most {} "
+                     "times --interval",
+                     kMaxRunsPerUndoPeriod);
+  }
+  return {};
+}
+
+// Returns only after an error.
+Task<Status> FollowSource(const CommonOptions& options, const BackupArguments& arguments,
+                          BackupWorker& worker, const NodeClient& destination,
+                          BackupMetrics& metrics, CopyDisplay& display) {
+  DEED_CO_ASSIGN_OR_RETURN(const std::string stored_report, co_await ReadStoredReport(destination));
+  if (const Result<Json> report = ParseJsonObject(stored_report);
+      report.ok() && GetString(*report, "prefix") == arguments.options.prefix) {
+    metrics.SetReport(*report);
+  }
+  co_return co_await worker.FollowSource(arguments.interval, [&](Result<Json> report) {
+    metrics.RecordRun(report);
+    if (!report.ok()) {
+      display.PrintMessage("the run has failed, and is repeated: " + report.status().message());
+      return;
+    }
+    (*report)["lag_seconds"] = metrics.GetLagSeconds();
+    display.Erase();
+    PrintResult(options, *report, FormatFields(*report) + '\n');
+    static_cast<void>(std::fflush(stdout));
+  });
+}
+
+Result<ExitCode> RunBackup(const CommonOptions& options, const BackupArguments& arguments) {
+  DEED_RETURN_IF_ERROR(ValidateBackupArguments(arguments));
+  BackupOptions backup = arguments.options;
+  CopyDisplay display("backing up");
+  BackupMetrics metrics;
+  std::unique_ptr<HttpServer> metrics_server;
+  if (!arguments.metrics_address.empty()) {
+    DEED_ASSIGN_OR_RETURN(metrics_server, metrics.StartServer(arguments.metrics_address));
+    display.PrintMessage("the metrics are at " + metrics_server->GetUrl() + "/metrics");
   }
   DEED_ASSIGN_OR_RETURN(const NodeOptions source_options,
                         GetPipelineNodeOptions(options, backup.pipeline));
@@ -104,16 +153,62 @@ Result<ExitCode> RunBackup(const CommonOptions& options, const BackupArguments& 
   DEED_ASSIGN_OR_RETURN(const auto destination_node,
                         OpenDestination(destination_options, *source_node, backup));
   const NodeClient destination = loop->CreateClient(*destination_node, options.timeout);
-  CopyDisplay display("backing up");
   backup.pipeline.on_progress = display.GetCallback();
-  const auto write_backup = [&] { return WriteBackup(source, destination, backup); };
+  const auto write_backup = [&]() -> Task<Result<Json>> {
+    BackupWorker worker(source, destination, backup);
+    if (arguments.follows) {
+      co_return co_await FollowSource(options, arguments, worker, destination, metrics, display);
+    }
+    co_return co_await (arguments.is_shared ? worker.CompleteRun()
+                                            : WriteBackup(source, destination, backup));
+  };
   DEED_ASSIGN_OR_RETURN(const Json report, loop->loop().RunBlocking(write_backup));
   display.Erase();
   PrintResult(options, report, FormatFields(report));
   return ExitCode::kSuccess;
 }
 
+Result<ExitCode> RunRecover(const CommonOptions& options, bool keeps_backup) {
+  DEED_ASSIGN_OR_RETURN(NodeOptions node_options, GetAdminOptions(options));
+  node_options.server_id = kBackupOwnerPrefix + node_options.server_id;
+  DEED_ASSIGN_OR_RETURN(const auto loop, CopyLoop::Create(/*concurrency=*/1));
+  DEED_ASSIGN_OR_RETURN(const auto node, Node::Open(node_options));
+  const NodeClient pool = loop->CreateClient(*node, options.timeout);
+  DEED_ASSIGN_OR_RETURN(const Json report, loop->loop().RunBlocking(
+                                               [&] { return RecoverBackup(pool, keeps_backup); }));
+  PrintResult(options, report,
+              report.empty() ? "no run of the backup has completed\n" : FormatFields(report));
+  return ExitCode::kSuccess;
+}
+
+void AddSharingOptions(CLI::App& command, BackupArguments& arguments) {
+  command.add_flag("--shared", arguments.is_shared,
+                   "Share the run with the other processes that have this flag or --follow");
+  CLI::Option* follow =
+      command.add_flag("--follow", arguments.follows, "Keep updating the backup; implies --shared");
+  AddSecondsOption(command, "--interval", arguments.interval,
+                   "Least time between the starts of two runs", std::chrono::milliseconds(100))
+      ->needs(follow);
+  AddTextOption(command, "--metrics-listen", arguments.metrics_address, "HOST:PORT",
+                "Serve the lag at /metrics")
+      ->needs(follow);
+  AddSecondsOption(command, "--worker-timeout", arguments.options.sharing.worker_timeout,
+                   "Time after which the others take over from a silent worker",
+                   std::chrono::seconds(2));
+}
+
 }  // namespace
+
+void AddRecoverCommand(Program& program) {
+  const auto keeps_backup = std::make_shared<bool>(false);
+  program
+      .AddCommand("recover", "Complete the last update of a backup, and make it a pool of its own",
+                  [keeps_backup](const CommonOptions& options) {
+                    return RunRecover(options, *keeps_backup);
+                  })
+      .add_flag("--keep-backup", *keeps_backup,
+                "Only complete the update; the pool stays a backup");
+}
 
 void AddBackupCommand(Program& program) {
   const auto arguments = std::make_shared<BackupArguments>();
@@ -137,6 +232,7 @@ void AddBackupCommand(Program& program) {
                    "Succeed even if no namespace has the prefix");
   command.add_flag("--adopt", arguments->options.adopts,
                    "Accept a backup from another location of this pool, or one without a claim");
+  AddSharingOptions(command, *arguments);
   AddPipelineOptions(command, arguments->options.pipeline);
 }
 
