@@ -20,7 +20,10 @@ constexpr std::array<unsigned char, 11> kIdentity = {'d', 'e', 'e', 'd', '-', 'p
 constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
 constexpr Duration kPeerHandshakeTimeout = 5s;
 constexpr int kUnacknowledgedTimeoutMs = 5000;
-constexpr int kKeepaliveIdleSeconds = 4;
+// Most of a fleet's connections are idle, and their number is the square of its nodes. A call has
+// its own pings, so keepalives only free the connections of lost machines.
+constexpr int kKeepaliveIdleSeconds = 45;
+constexpr int kKeepaliveIntervalSeconds = 10;
 // Bounds the bytes in the kernel that a small message cannot overtake.
 constexpr int kMaxUnsentBytes = 128 << 10;
 
@@ -59,11 +62,11 @@ int FindPsk(SSL* tls, const unsigned char* identity, size_t identity_size, SSL_S
   return 1;
 }
 
-// A connection whose packets are dropped fails within seconds, whether it is busy or idle.
+// A connection whose packets are dropped fails within seconds of its next use.
 void SetSocketOptions(const Socket& socket) {
   socket.SetOption(SOL_SOCKET, SO_KEEPALIVE, 1);
   socket.SetOption(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-  socket.SetOption(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  socket.SetOption(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   socket.SetOption(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
   socket.SetOption(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
 }
