@@ -9,6 +9,7 @@ namespace deed {
 
 void NodeSettings::AddOptions(CLI::App& command) {
   constexpr size_t kMaxHttpThreadCount = 256;
+  constexpr uint32_t kMaxBatchIntervalMs = 50;
   options = {
       AddSecondsOption(command, "--gc-interval", collector.interval,
                        "Time between collector rounds"),
@@ -65,6 +66,12 @@ void NodeSettings::AddOptions(CLI::App& command) {
           .add_option("--io-threshold", io.busy_percent,
                       "Percent of one core above which the node uses its I/O threads")
           ->transform(RequireInteger(0, kMaxHttpThreadCount * 100))
+          ->capture_default_str(),
+      command
+          .add_option(
+              "--batch-interval-ms", io.max_batch_interval_ms,
+              "Longest time for which events wait for others while the machine lacks CPU time")
+          ->transform(RequireInteger(0, kMaxBatchIntervalMs))
           ->capture_default_str(),
   };
 }

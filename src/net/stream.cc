@@ -179,7 +179,7 @@ Task<Status> Stream::RunHandshake() {
   while (true) {
     ConsumeReadEvent();
     const Result<bool> is_complete =
-        co_await OffloadChannel(WorkerKind::kTransfer, std::mem_fn(&Channel::AdvanceHandshake));
+        co_await OffloadChannel(WorkerKind::kHandshake, std::mem_fn(&Channel::AdvanceHandshake));
     const Status send_error = co_await Write({});  // After an error, this is the alert.
     DEED_CO_RETURN_IF_ERROR(is_complete.status());
     if (*is_complete || !send_error.ok()) {

@@ -21,7 +21,8 @@
 namespace deed {
 namespace {
 
-constexpr Duration kLoadInterval = 40ms;
+// Reading the CPU time of a thread is a system call.
+constexpr Duration kWorkerSampleInterval = 5ms;
 constexpr Duration kMinUnsortedTimeout = 900ms;
 constexpr size_t kIoJobsPerThread = 16;
 
@@ -50,14 +51,23 @@ struct EventLoop::State {
   // Runs on a worker. The loop outlives its workers, so the system call needs no lock.
   void FinishJob(WorkerKind kind, WorkerPool::Job on_done) {
     if (kind == WorkerKind::kIo || kind == WorkerKind::kTransfer) {
-      thread_local Duration recorded_time{};
-      const Duration time = ReadClock(CLOCK_THREAD_CPUTIME_ID);
-      io_cpu_time_ns += (time - std::exchange(recorded_time, time)).count();
+      RecordWorkerCpuTime();
     }
     std::unique_lock lock(mutex);
     if (Enqueue(std::move(on_done))) {
       lock.unlock();
       poller.Interrupt();
+    }
+  }
+
+  void RecordWorkerCpuTime() {
+    thread_local TimePoint sample_time;
+    thread_local Duration recorded_time{};
+    if (const TimePoint now = std::chrono::steady_clock::now();
+        now >= sample_time + kWorkerSampleInterval) {
+      sample_time = now;
+      const Duration time = ReadClock(CLOCK_THREAD_CPUTIME_ID);
+      io_cpu_time_ns += (time - std::exchange(recorded_time, time)).count();
     }
   }
 
@@ -72,9 +82,6 @@ struct EventLoop::State {
       unsorted_timers;
   TimePoint sort_time = kNoDeadline;  // No unsorted timer has an earlier deadline.
   bool is_stopped = false;
-  IoOptions io_options;
-  TimePoint measurement_time;
-  Duration measured_cpu_time{};
   std::vector<WorkerPool::Job> unposted_io_jobs;
   std::vector<WorkerPool::Job> running_functions;
   std::mt19937_64 generator;
@@ -82,11 +89,12 @@ struct EventLoop::State {
   std::mutex mutex;  // Guards the next two members.
   std::vector<WorkerPool::Job> posted_functions;
   bool is_waiting = false;
-  std::array<WorkerPool, 4> workers = {
+  std::array<WorkerPool, 5> workers = {
       WorkerPool(std::clamp(std::thread::hardware_concurrency(), 2U, 8U), /*idle_timeout=*/1s),
-      WorkerPool(io_options.thread_count, /*idle_timeout=*/5s),
+      WorkerPool(IoOptions().thread_count, /*idle_timeout=*/5s),
+      WorkerPool(IoOptions().thread_count, /*idle_timeout=*/5s),
       WorkerPool(/*max_thread_count=*/4, /*idle_timeout=*/1s),
-      WorkerPool(io_options.thread_count, /*idle_timeout=*/5s, kIoJobsPerThread)};
+      WorkerPool(IoOptions().thread_count, /*idle_timeout=*/5s, kIoJobsPerThread)};
   std::thread thread;
 };
 
@@ -104,6 +112,7 @@ Result<std::unique_ptr<EventLoop>> EventLoop::Create() {
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {
   state_->generator.seed(std::bit_cast<uint64_t>(GenerateBytes<8>()));
+  SetIoOptions({});
   state_->thread = std::thread([this] { Run(); });
 }
 
@@ -182,10 +191,14 @@ void EventLoop::FlushIoJobs() {
 }
 
 void EventLoop::SetIoOptions(const IoOptions& options) {
-  state_->io_options = options;
-  state_->GetWorkers(WorkerKind::kTransfer).SetMaxThreadCount(options.thread_count);
-  state_->GetWorkers(WorkerKind::kIo).SetMaxThreadCount(options.thread_count);
-  is_busy_ = options.busy_percent == 0;
+  for (const WorkerKind kind : {WorkerKind::kHandshake, WorkerKind::kTransfer, WorkerKind::kIo}) {
+    state_->GetWorkers(kind).SetMaxThreadCount(options.thread_count);
+  }
+  IoOptions load_options = options;
+  if (options.busy_percent > 0 && !HasSeveralCores()) {
+    load_options.busy_percent = UINT32_MAX;
+  }
+  load_.SetOptions(load_options);
 }
 
 void EventLoop::SetComputeThreadCount(size_t thread_count) {
@@ -209,17 +222,16 @@ Poller& EventLoop::GetPoller() { return state_->poller; }
 
 void EventLoop::Run() {
   for (TimePoint now = GetTime(); !state_->is_stopped;) {
-    const TimePoint wakeup_time = std::min(state_->wakeup_time, state_->sort_time);
-    WaitForEvents(std::max(wakeup_time, now) - now);
-    const TimePoint start_time = GetTime();
-    if (now < wakeup_time && wakeup_time <= start_time) {
-      RecordStage<"loop.wakeup_delay">(start_time - wakeup_time);
-    }
+    const TimePoint start_time =
+        WaitForBatch(now, std::min(state_->wakeup_time, state_->sort_time));
     state_->iteration_start_time = start_time;
     if (state_->sort_time <= start_time) {
       SortTimers();
     }
-    MeasureLoad(start_time);
+    if (load_.IsUpdateDue(start_time)) {
+      load_.Update(start_time,
+                   ReadClock(CLOCK_THREAD_CPUTIME_ID) + Duration(state_->io_cpu_time_ns.load()));
+    }
     RunPostedFunctions();
     if (state_->wakeup_time <= start_time && !state_->is_stopped) {
       state_->wakeup_time = kNoDeadline;
@@ -231,13 +243,39 @@ void EventLoop::Run() {
   }
 }
 
-void EventLoop::WaitForEvents(Duration timeout) {
+// Returns the time at which the wait has ended.
+TimePoint EventLoop::WaitForBatch(TimePoint now, TimePoint wakeup_time) {
+  const TimePoint batch_time = state_->iteration_start_time + load_.batch_interval();
+  const bool is_batch = now < std::min(batch_time, wakeup_time);
+  if (is_batch) {
+    Count<"loop.batches">();
+    std::this_thread::sleep_until(batch_time);
+    now = GetTime();
+    RecordWakeup(batch_time, now);
+  }
+  const size_t event_count = WaitForEvents(std::max(wakeup_time, now) - now);
+  const TimePoint end_time = GetTime();
+  if (is_batch) {
+    load_.RecordBatch(event_count);
+  }
+  if (now < wakeup_time && wakeup_time <= end_time) {
+    RecordWakeup(wakeup_time, end_time);
+  }
+  return end_time;
+}
+
+void EventLoop::RecordWakeup(TimePoint due_time, TimePoint now) {
+  RecordStage<"loop.wakeup_delay">(now - due_time);
+  load_.RecordWakeupDelay(now - due_time);
+}
+
+size_t EventLoop::WaitForEvents(Duration timeout) {
   if (timeout > Duration::zero()) {
     const std::scoped_lock lock(state_->mutex);
     state_->is_waiting = state_->posted_functions.empty();
     timeout = state_->is_waiting ? timeout : Duration::zero();
   }
-  state_->poller.Poll(timeout);
+  return state_->poller.Poll(timeout);
 }
 
 void EventLoop::RunPostedFunctions() {
@@ -250,21 +288,6 @@ void EventLoop::RunPostedFunctions() {
     std::exchange(function, nullptr)();
   }
   state_->running_functions.clear();
-}
-
-// The load includes the offloaded work, so that offloading does not end itself. It is CPU time,
-// because further threads would only add to the delay of a loop that waits for a core.
-void EventLoop::MeasureLoad(TimePoint now) {
-  const Duration interval = now - state_->measurement_time;
-  if (interval < kLoadInterval) {
-    return;
-  }
-  state_->measurement_time = now;
-  const Duration total_time =
-      ReadClock(CLOCK_THREAD_CPUTIME_ID) + Duration(state_->io_cpu_time_ns.load());
-  const Duration cpu_time = total_time - std::exchange(state_->measured_cpu_time, total_time);
-  const uint32_t percent = state_->io_options.busy_percent;
-  is_busy_ = percent == 0 || (cpu_time >= interval / 100 * percent && HasSeveralCores());
 }
 
 void EventLoop::RequestWakeup(TimePoint time) { state_->wakeup_time = time; }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "deed/status.h"
+#include "runtime/loop_load.h"
 #include "runtime/runtime.h"
 #include "runtime/runtime_handle.h"
 #include "runtime/task.h"
@@ -19,19 +20,12 @@ class Poller;
 // Each kind has its own threads, so that a long job of one kind delays no job of another.
 enum class WorkerKind : uint8_t {
   kCompute,
-  kTransfer,  // TLS handshakes, and the checksums and the transfers of large bodies.
+  kHandshake,
+  kTransfer,  // The checksums and the transfers of large bodies.
   kDns,
   // Steps of up to about 0.2 ms that a loop runs itself unless it is busy: socket calls, TLS,
   // hashing and parsing. They are handed over in batches. See journal/io-threads.md.
   kIo,
-};
-
-struct IoOptions {
-  // Bounds the threads of kTransfer, and those of kIo.
-  size_t thread_count = 4;
-  // The loop is busy while it and those threads together use this percentage of one core. With 0
-  // it always is.
-  uint32_t busy_percent = 60;
 };
 
 // The real Runtime: one thread that polls descriptors, the system clocks and the kernel's random
@@ -87,14 +81,14 @@ class EventLoop final : public Runtime {
   // Runs `work` on a thread of kIo if the loop is busy, and otherwise at once.
   template <typename Work, typename T = std::invoke_result_t<Work>>
   Task<T> RunIoStep(Work work) {
-    if (!is_busy_) {
+    if (!is_busy()) {
       co_return work();
     }
     co_return co_await RunOn(WorkerKind::kIo, std::move(work));
   }
 
   // See IoOptions::busy_percent. A process that may use only one core is busy only with 0.
-  bool is_busy() const { return is_busy_; }
+  bool is_busy() const { return load_.is_busy(); }
   void SetIoOptions(const IoOptions& options);
   // Bounds the threads of kCompute. Work that blocks on files needs more than the default.
   void SetComputeThreadCount(size_t thread_count);
@@ -137,14 +131,15 @@ class EventLoop final : public Runtime {
   }
 
   void Run();
-  void WaitForEvents(Duration timeout);
+  TimePoint WaitForBatch(TimePoint now, TimePoint wakeup_time);
+  size_t WaitForEvents(Duration timeout);
+  void RecordWakeup(TimePoint due_time, TimePoint now);
   void RunPostedFunctions();
   void FlushIoJobs();
   void SortTimers();
-  void MeasureLoad(TimePoint now);
   void RequestWakeup(TimePoint time) override;
 
-  bool is_busy_ = false;
+  LoopLoad load_;
   std::unique_ptr<State> state_;
   TaskScope blocking_tasks_{*this};
 };

@@ -38,7 +38,7 @@ Poller::~Poller() {
   close(interrupt_descriptor_);
 }
 
-void Poller::Poll(Duration timeout) {
+size_t Poller::Poll(Duration timeout) {
   const Duration wait = std::min(timeout, kMaxTimeout);
   std::array<epoll_event, kMaxEventCount> events;  // NOLINT(*-member-init): the kernel fills it.
   int count = 0;
@@ -57,6 +57,7 @@ void Poller::Poll(Duration timeout) {
       static_cast<DescriptorWatch*>(event.data.ptr)->RecordEvents(event.events);
     }
   }
+  return std::max(count, 0);
 }
 
 void Poller::Interrupt() const { DEED_CHECK(eventfd_write(interrupt_descriptor_, 1) == 0); }

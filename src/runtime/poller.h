@@ -17,7 +17,8 @@ class Poller {
   ~Poller();
 
   // Waits for events, an Interrupt or `timeout`, and notifies the DescriptorWatch of each event.
-  void Poll(Duration timeout);
+  // Returns the number of events.
+  size_t Poll(Duration timeout);
 
   // Ends the present or the next Poll. Thread-safe.
   void Interrupt() const;
