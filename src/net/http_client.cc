@@ -91,7 +91,8 @@ class ConnectionPool {
     is_closed_ = true;
     sweeper_.CancelAll();
     granter_.CancelAll();
-    spares_.clear();
+    idle_spares_.clear();
+    busy_spares_.clear();
     for (Call& call : waiting_calls_) {
       call.slot_granted.NotifyAll();
     }
@@ -154,7 +155,7 @@ class ConnectionPool {
       call.connection = TakeIdleConnection();
       if (call.connection == nullptr) {
         if (handshake_count_ >= max_handshake_count_ || !TryFreeConnection()) {
-          if (!spares_.empty() && granter_.size() == 0) {
+          if (CountSpares() > 0 && granter_.size() == 0) {
             granter_.Spawn(GrantSlotsAsSparesEnd());
           }
           return;
@@ -175,7 +176,8 @@ class ConnectionPool {
     if (call.connection != nullptr && !call.connection->IsClosed()) {
       call.connection->Abandon();
       call.connection->ReportIfOverdue();
-      spares_.push_back({std::move(call.connection), origin_.loop.GetTime()});
+      std::deque<Spare>& spares = call.connection->IsBusy() ? busy_spares_ : idle_spares_;
+      spares.push_back({std::move(call.connection), origin_.loop.GetTime()});
       if (sweeper_.size() == 0) {
         sweeper_.Spawn(SweepSpares());
       }
@@ -197,12 +199,13 @@ class ConnectionPool {
   // Prefers the most recently used connection, so that surplus connections expire.
   std::unique_ptr<HttpClientConnection> TakeIdleConnection() {
     ReportOverdueExchanges();
-    for (auto position = spares_.end(); position != spares_.begin();) {
+    CollectEndedSpares();
+    for (auto position = idle_spares_.end(); position != idle_spares_.begin();) {
       if (!(--position)->connection->IsAvailable()) {
         continue;
       }
       std::unique_ptr<HttpClientConnection> connection = std::move(position->connection);
-      position = spares_.erase(position);
+      position = idle_spares_.erase(position);
       connection->CloseIfStale();
       if (!connection->IsClosed()) {
         return connection;
@@ -211,9 +214,26 @@ class ConnectionPool {
     return nullptr;
   }
 
+  size_t CountSpares() const { return idle_spares_.size() + busy_spares_.size(); }
+
+  // A stalled server leaves every connection busy, so a call that visited them all would make a
+  // backlog raise the cost of each request.
+  void CollectEndedSpares() {
+    if (std::exchange(collected_end_count_, origin_.abandoned_end_count) ==
+        origin_.abandoned_end_count) {
+      return;
+    }
+    for (Spare& spare : std::views::reverse(busy_spares_)) {
+      if (!spare.connection->IsBusy()) {
+        idle_spares_.push_front(std::move(spare));
+      }
+    }
+    std::erase_if(busy_spares_, [](const Spare& spare) { return spare.connection == nullptr; });
+  }
+
   // Returns true if the limit admits another connection.
   bool TryFreeConnection() {
-    if (used_slot_count_ + spares_.size() < max_connection_count_) {
+    if (used_slot_count_ + CountSpares() < max_connection_count_) {
       return true;
     }
     const TimePoint now = origin_.loop.GetTime();
@@ -221,20 +241,22 @@ class ConnectionPool {
       return false;
     }
     next_eviction_time_ = now + kMinEvictionInterval;
-    const auto suspect = std::ranges::find_if(spares_, [](const Spare& spare) {
-      spare.connection->ReportIfOverdue();
-      return spare.connection->IsSuspect();
-    });
-    if (suspect == spares_.end()) {
-      return false;
+    for (std::deque<Spare>* spares : {&busy_spares_, &idle_spares_}) {
+      const auto suspect = std::ranges::find_if(*spares, [](const Spare& spare) {
+        spare.connection->ReportIfOverdue();
+        return spare.connection->IsSuspect();
+      });
+      if (suspect != spares->end()) {
+        origin_.loop.Count<"net.abandoned_connection_evicted">();
+        spares->erase(suspect);
+        return true;
+      }
     }
-    origin_.loop.Count<"net.abandoned_connection_evicted">();
-    spares_.erase(suspect);
-    return true;
+    return false;
   }
 
   Task<> GrantSlotsAsSparesEnd() {
-    while (!waiting_calls_.empty() && !spares_.empty()) {
+    while (!waiting_calls_.empty() && CountSpares() > 0) {
       GrantSlots();
       co_await origin_.abandoned_exchange_ended.Wait(origin_.loop.GetTime() + kMinEvictionInterval);
     }
@@ -259,15 +281,17 @@ class ConnectionPool {
   }
 
   Task<> SweepSpares() {
-    while (!spares_.empty()) {
+    while (CountSpares() > 0) {
       co_await Sleep(origin_.loop, kSweepInterval);
       const TimePoint now = origin_.loop.GetTime();
-      std::erase_if(spares_, [now](const Spare& spare) {
+      const auto has_expired = [now](const Spare& spare) {
         spare.connection->ReportIfOverdue();
         spare.connection->CloseIfStale();
         return spare.connection->IsClosed() ||
                now - spare.release_time >= GetMaxSpareTime(*spare.connection);
-      });
+      };
+      std::erase_if(busy_spares_, has_expired);
+      std::erase_if(idle_spares_, has_expired);
     }
   }
 
@@ -281,7 +305,9 @@ class ConnectionPool {
   bool is_closed_ = false;
   boost::intrusive::list<Call, VariableTimeSize> waiting_calls_;
   boost::intrusive::list<Call, VariableTimeSize> running_calls_;
-  std::deque<Spare> spares_;
+  std::deque<Spare> idle_spares_;
+  std::deque<Spare> busy_spares_;  // Those whose exchange ran at `collected_end_count_`.
+  uint64_t collected_end_count_ = 0;
   TaskScope sweeper_;
   TaskScope granter_;
 };

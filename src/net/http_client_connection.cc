@@ -110,6 +110,7 @@ Task<> HttpClientConnection::RunExchange(Cord request, bool is_head_request,
   }
   is_busy_ = false;
   if (is_abandoned_) {
+    ++origin_.abandoned_end_count;
     origin_.abandoned_exchange_ended.NotifyAll();
   }
 }

@@ -31,6 +31,7 @@ struct HttpOrigin {
   TimePoint live_period_start = TimePoint::max();
   TimePoint live_period_end = TimePoint::min();
   Condition abandoned_exchange_ended = {};
+  uint64_t abandoned_end_count = 0;
 };
 
 // Runs each exchange in a Task of its own, so that it can outlive a cancelled caller.
