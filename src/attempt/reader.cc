@@ -82,6 +82,9 @@ class HedgedRead {
 
   Task<std::optional<Permit>> AcquireHedgePermit(TimePoint send_time) {
     if (!schedule_.IsOverdue(runtime_.GetTime() - send_time) || transfers_.MayWaitForLink()) {
+      if (!CanHedgeHelp(pool_)) {
+        co_return std::nullopt;
+      }
       // The reply to a read of the default suffix is usually far shorter.
       co_return TryAcquireHedgePermit(pool_, limiter_,
                                       size_bytes_ > kDefaultMetadataBytes ? size_bytes_ : 0);

@@ -41,6 +41,11 @@ Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
           : limiter.Acquire(priority, context.deadline, pool.request_cost));
 }
 
+bool CanHedgeHelp(PoolAccess& pool) {
+  const TimePoint now = pool.runtime.GetTime();
+  return !pool.cpu_load->IsScarce(now) && !pool.controller->link().HasStandingQueue(now);
+}
+
 std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& limiter,
                                             size_t size_bytes) {
   return !limiter.IsLimited() &&

@@ -20,6 +20,10 @@ Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
                                    RequestContext& context, TrafficClass traffic_class,
                                    std::optional<TimePoint> first_try_time = std::nullopt);
 
+// Returns false if requests are slow because of this node's thread or network. A hedge would then
+// wait in the same queue, and lengthen it.
+bool CanHedgeHelp(PoolAccess& pool);
+
 // Returns a permit for a second copy of a request, if the budget allows it and the rate is
 // unlimited.
 std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& limiter,

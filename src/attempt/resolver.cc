@@ -95,7 +95,7 @@ class Resolution {
     if (!co_await failed_.WaitUntil([this] { return has_new_failure_; },
                                     std::min(time, context_.deadline)) &&
         !transfers_.IsTransferring() && runtime_.GetTime() < context_.deadline &&
-        !attempt_.is_repeated() && !pool_.cpu_load->IsScarce(runtime_.GetTime())) {
+        !attempt_.is_repeated() && CanHedgeHelp(pool_)) {
       StartSpareReadBack();
       if (TransmitSpareCopy()) {
         runtime_.Count<"attempt.early_hedges">();
@@ -135,8 +135,8 @@ class Resolution {
     }
     if (has_failed || is_overdue) {
       hedges_.Spawn(ReadBack());
-    } else if (attempt_.is_repeated && attempt_.is_repeated() &&
-               !std::exchange(has_skipped_hedge_, true)) {
+    } else if (!CanHedgeHelp(pool_) || (attempt_.is_repeated && attempt_.is_repeated() &&
+                                        !std::exchange(has_skipped_hedge_, true))) {
       co_return Status();
     } else {
       StartSpareReadBack();

@@ -56,6 +56,14 @@ struct FlowTuning {
   // The link is congested while the slow writes outnumber the others by this count.
   int min_slow_write_count = 6;
   Duration large_write_lifetime = 5s;
+  // Only calls of this size show that the path to a leader is congested.
+  size_t min_congesting_bytes = size_t{16} << 10;
+  // Above this median delay of calls, nothing is hedged or repeated.
+  Duration max_hedged_queue_delay = 15ms;
+  // The remedy of a standing queue removes its evidence, and must outlast it.
+  Duration queue_lifetime = 1s;
+  // About the time that a pack adds to an operation.
+  Duration min_pack_delay = 40ms;
   // Scheduling noise alone must not look like a full link to a local store.
   Duration min_base_latency = 20ms;
   // Far beyond the latency tail of a brownout.

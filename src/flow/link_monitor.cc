@@ -6,13 +6,39 @@
 
 namespace deed {
 
-void LinkMonitor::RecordTransit(TimePoint now, Duration transit) {
+void LinkMonitor::RecordCall(TimePoint now, Path& path, Duration transit, size_t size_bytes) {
+  path.max_transit.Record(now, transit);
+  if (&path != slowest_path_) {
+    second_transit_.Record(now, std::min(transit, slowest_transit_.Get(now)));
+  }
+  if (&path == slowest_path_ || transit > slowest_transit_.Get(now)) {
+    slowest_path_ = &path;
+    slowest_transit_.Record(now, transit);
+  }
+  path.min_transit = std::min(path.min_transit, transit);
+  // A bypass costs a store write, so it pays only for a queue of about that length. A saturated
+  // thread delays calls too, and a bypass of small payloads would relieve nothing.
+  if ((size_bytes >= tuning_.min_congesting_bytes || now < path.congestion_end_time) &&
+      path.excess_delay.RecordSample(transit - path.min_transit - GetBaseLatency() / 2, now)) {
+    path.congestion_end_time = now + tuning_.queue_lifetime;
+  }
+  if (size_bytes <= tuning_.min_inline_limit_bytes) {
+    UpdateHeadroom(now, transit);
+  }
+}
+
+void LinkMonitor::UpdateHeadroom(TimePoint now, Duration transit) {
   if (now >= min_transit_expiry_time_) {
     previous_min_transit_ = std::exchange(min_transit_, transit);
     min_transit_expiry_time_ = now + tuning_.min_transit_lifetime;
   }
   min_transit_ = std::min(min_transit_, transit);
-  if (transit <= std::min(min_transit_, previous_min_transit_) + tuning_.max_queue_delay) {
+  const Duration queue_delay = transit - std::min(min_transit_, previous_min_transit_);
+  queue_delays_.Record(queue_delay, 0);
+  if (queue_delays_.median() > tuning_.max_hedged_queue_delay) {
+    queue_end_time_ = now + tuning_.queue_lifetime;
+  }
+  if (queue_delay <= tuning_.max_queue_delay) {
     headroom_ += tuning_.headroom_per_timely_call;
   } else if (now >= decrease_time_ + tuning_.max_queue_delay) {
     headroom_ = GetTransitHeadroom(now) * tuning_.headroom_decrease_factor;
@@ -56,8 +82,17 @@ LinkState LinkMonitor::GetState(TimePoint now) const {
                                                               : LinkState::kSpare;
 }
 
+LinkState LinkMonitor::GetPathState(TimePoint now, const Path* path) const {
+  if (path != nullptr && now < path->congestion_end_time) {
+    return LinkState::kCongested;
+  }
+  const LinkState state = GetState(now);
+  const bool is_queue_short = slowest_transit_.Get(now) < min_transit_ + tuning_.min_pack_delay;
+  return state == LinkState::kBusy && is_queue_short ? LinkState::kSpare : state;
+}
+
 double LinkMonitor::GetHeadroom(TimePoint now) const {
-  return GetState(now) == LinkState::kCongested ? 0 : GetTransitHeadroom(now);
+  return AreWritesSlow(now) || HasStandingQueue(now) ? 0 : GetTransitHeadroom(now);
 }
 
 // Small writes may be rare, so reads stand in for them. On S3 they take 0.4 times as long.

@@ -5,6 +5,8 @@
 #include "flow/flow_tuning.h"
 #include "flow/latency_tracker.h"
 #include "flow/link_state.h"
+#include "flow/recent_delay.h"
+#include "flow/standing_delay.h"
 
 namespace deed {
 
@@ -15,16 +17,34 @@ namespace deed {
 // small requests.
 class LinkMonitor {
  public:
+  // What the calls to one peer have shown. The caller keeps it.
+  struct Path {
+    explicit Path(const FlowTuning& tuning) : excess_delay({}, tuning.interval) {}
+
+    StandingDelay excess_delay;
+    RecentDelay max_transit;
+    Duration min_transit = Duration::max() / 2;
+    TimePoint congestion_end_time = TimePoint::min();
+  };
+
   explicit LinkMonitor(const FlowTuning& tuning) : tuning_(tuning) {}
 
-  // `transit` is the time of a small call to a peer without the time that the peer took.
-  void RecordTransit(TimePoint now, Duration transit);
+  // `transit` is the time of a call to a peer without the time that the peer took.
+  void RecordCall(TimePoint now, Path& path, Duration transit, size_t size_bytes);
   void RecordWrite(TimePoint now, Duration latency, size_t size_bytes);
   void RecordRead(Duration latency, size_t size_bytes);
   // A segment that is seconds late is part of a backlog, which will fill the link.
   void RecordLateSegment(TimePoint now);
 
   LinkState GetState(TimePoint now) const;
+  // The same for a payload that crosses `path` too. A queue of a few milliseconds does not count,
+  // since a pack would take longer. `path` is null for a local leader.
+  LinkState GetPathState(TimePoint now, const Path* path) const;
+  // Returns true if most calls wait in a queue. A second copy of a request would only join it.
+  bool HasStandingQueue(TimePoint now) const { return now < queue_end_time_; }
+  // Returns the longest transit that the calls to two peers have lately reached. It is high if the
+  // network or this node is congested, and replacing leaders would then only add load.
+  Duration GetTailTransit(TimePoint now) const { return second_transit_.Get(now); }
   // Returns the same signal as a number: 1 without any queue, and 0 for a congested link.
   double GetHeadroom(TimePoint now) const;
   // Returns the latency of a write that meets no queue.
@@ -33,6 +53,7 @@ class LinkMonitor {
   Duration EstimateQueueDelay(TimePoint now, size_t size_bytes) const;
 
  private:
+  void UpdateHeadroom(TimePoint now, Duration transit);
   bool AreWritesSlow(TimePoint now) const;
   double GetTransitHeadroom(TimePoint now) const;
 
@@ -43,6 +64,12 @@ class LinkMonitor {
   Duration min_transit_ = Duration::max() / 2;
   Duration previous_min_transit_ = Duration::max() / 2;
   TimePoint min_transit_expiry_time_ = TimePoint::min();
+
+  LatencyTracker queue_delays_{Duration::zero()};
+  TimePoint queue_end_time_ = TimePoint::min();
+  const Path* slowest_path_ = nullptr;  // Only compared.
+  RecentDelay slowest_transit_;
+  RecentDelay second_transit_;
 
   LatencyTracker small_reads_{30ms};
   LatencyTracker small_writes_{60ms};

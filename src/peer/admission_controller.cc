@@ -19,7 +19,6 @@ constexpr size_t kMaxLeaderQueueBytes = size_t{256} << 20;
 // The shares of the log's capacity above which payloads bypass the leader, and credits fall.
 constexpr double kBypassLogFraction = 0.25;
 constexpr double kTargetLogFraction = 0.5;
-constexpr size_t kMinCongestingPayloadBytes = size_t{16} << 10;
 constexpr Duration kStatusPeriod = 1s;
 constexpr size_t kMinSweepSize = 64;
 
@@ -164,33 +163,6 @@ pb::Grant AdmissionController::GrantCredits(const FlowKey& key, uint64_t used_co
   grant.set_credit_count(ComputeCreditCount(used_count, factor));
   RecordReply(grant.reason());
   return grant;
-}
-
-void AdmissionController::RecordTransit(const std::string& address, Duration transit,
-                                        size_t payload_bytes) {
-  // A saturated thread delays calls too, and a bypass of small payloads would relieve nothing.
-  if (payload_bytes >= kMinCongestingPayloadBytes ||
-      paths_.IsCongested(address, runtime_.GetTime())) {
-    paths_.RecordTransit(address, transit, runtime_.GetTime());
-  }
-  if (payload_bytes <= tuning_.min_inline_limit_bytes) {
-    pool_.controller->link().RecordTransit(runtime_.GetTime(), transit);
-  }
-}
-
-LinkState AdmissionController::GetPathState(const std::string& address) const {
-  // The delays of this thread count as transit, and packs would add to its work.
-  if (pool_.cpu_load->IsScarce(runtime_.GetTime())) {
-    return tuning_.min_path_state;
-  }
-  if (paths_.IsCongested(address, runtime_.GetTime())) {
-    return LinkState::kCongested;
-  }
-  // A queue of a few milliseconds ends the repeats of segments, but does not pay for packs.
-  const LinkState state = pool_.controller->GetLinkState();
-  const bool is_queue_short =
-      state == LinkState::kBusy && !paths_.HasRecentQueue(runtime_.GetTime());
-  return std::max(is_queue_short ? LinkState::kSpare : state, tuning_.min_path_state);
 }
 
 AdmissionStatus AdmissionController::GetStatus() {

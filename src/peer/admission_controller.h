@@ -13,8 +13,6 @@
 #include "attempt/pool_access.h"
 #include "deed/node.h"
 #include "flow/credit_policy.h"
-#include "flow/link_state.h"
-#include "flow/path_monitor.h"
 #include "peer/backlog_queue.h"
 #include "peer/credit_window.h"
 #include "peer/demand_meter.h"
@@ -63,12 +61,6 @@ class AdmissionController {
   // Applies the grant of a leader on another node.
   void ObeyGrant(const pb::Grant& grant, CreditWindow& window);
 
-  // `transit` is the time of a call without the time that its callee took.
-  void RecordTransit(const std::string& address, Duration transit, size_t payload_bytes);
-
-  // Returns the state of the path to the leader at `address`, which is empty for this node.
-  LinkState GetPathState(const std::string& address) const;
-
   // --- The leader.
 
   // Returns true if a request may be executed at once. Otherwise call WaitAsLeader.
@@ -105,7 +97,6 @@ class AdmissionController {
 
   DemandMeter demand_;
   BacklogQueue backlog_{pool_, tuning_};
-  PathMonitor paths_;
 
   pb::Grant::Reason reason_ = pb::Grant::NONE;
   TimePoint reason_end_time_ = TimePoint::min();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "attempt/store_controller.h"
 #include "base/errors.h"
 #include "catalog/queries.h"
 #include "format/envelope.h"
@@ -18,6 +19,7 @@ constexpr int kFailureLifetimeFactor = 10;
 // A reply counts up to this many ping timeouts late.
 constexpr int kMaxPingTimeoutFactor = 24;
 constexpr Duration kMaxCongestedPingWait = 30s;
+constexpr Duration kMaxExtraPingDelay = 1s;
 constexpr Duration kExitDetectionPeriod = 5s;
 constexpr Duration kVerificationTimeout = 10s;
 constexpr size_t kMaxIdlePeerCount = 4096;
@@ -126,7 +128,7 @@ PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
   if (peers_.size() >= kMaxIdlePeerCount) {
     std::erase_if(peers_, [](const auto& entry) { return entry.second.use_count() == 1; });
   }
-  return peers_[address] = std::make_shared<Peer>(address);
+  return peers_[address] = std::make_shared<Peer>(address, LinkMonitor::Path(pool_.controller->tuning()));
 }
 
 // S25: an address gets only greetings until a process of this pool has answered there.
@@ -174,8 +176,9 @@ Task<Status> PeerClient::VerifyCallee(const Peer& peer, const pb::Process& calle
 }
 
 Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoint deadline) {
-  runtime_.Count<"peer.sent_bytes">(request.size());
-  CountTransfer(*peer, request.size());
+  const size_t request_bytes = request.size();
+  runtime_.Count<"peer.sent_bytes">(request_bytes);
+  CountTransfer(*peer, request_bytes);
   const TimePoint start_time = runtime_.GetTime();
   Result<Cord> bytes = co_await transport_->Call(peer->address, std::move(request), deadline);
   peer->is_refusing = bytes.code() == StatusCode::kNotFound;
@@ -191,14 +194,20 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   }
   pb::Reply reply;
   DEED_CO_RETURN_IF_ERROR(ParseMessage(ToStdView(bytes->Flatten()), reply));
-  peer->last_reply_time = runtime_.GetTime();
+  const TimePoint now = runtime_.GetTime();
+  const bool was_connected = std::exchange(peer->last_reply_time, now) != TimePoint::min();
   peer->failed_until = TimePoint::min();
-  if (!pauses_.WasPausedSince(start_time)) {
-    RecordTransit(*peer, runtime_.GetTime() - start_time - reply.service_time_us() * Duration(1us));
+  // A ping waits in the same connection as the other calls, so each predicts its round trip.
+  const Duration transit =
+      std::min<Duration>(now - start_time - reply.service_time_us() * Duration(1us), GetMaxPingWait());
+  // A handshake takes several round trips, so it shows only a long queue.
+  if (!pauses_.WasPausedSince(start_time) &&
+      (was_connected || transit > tuning_.ping_timeout / 2)) {
+    pool_.controller->link().RecordCall(now, peer->path, transit, request_bytes + bytes->size());
   }
   peer->is_in_other_zone = reply.zone() != identity_.zone;
   CountTransfer(*peer, bytes->size());
-  if (reply.is_stalled() && !reply.has_report() && store_delay_.IsRecovering(runtime_.GetTime())) {
+  if (reply.is_stalled() && !reply.has_report() && pool_.delay.IsRecovering(runtime_.GetTime())) {
     // After an outage, each node would otherwise load the logs of all others and seal them.
     runtime_.Count<"node.stall_reports_ignored">();
     reply.set_is_stalled(false);
@@ -223,24 +232,30 @@ void PeerClient::RecordPosition(Peer& peer, const pb::Request& request, const pb
   }
 }
 
-// A ping waits in the same connection as the other calls, so each of them predicts its round trip.
-void PeerClient::RecordTransit(Peer& peer, Duration transit) {
-  if (transit > tuning_.ping_timeout / 2) {
-    transit = std::min(transit, GetMaxPingWait());
-    peer.slow_transit.Record(runtime_.GetTime(), transit);
-    network_delay_.RecordLateReply(runtime_.GetTime(), peer.address, transit);
-  }
+LinkState PeerClient::GetPathState(const std::string& address) {
+  const TimePoint now = runtime_.GetTime();
+  // The delays of this thread count as transit, and packs would add to its work.
+  return std::max(pool_.controller->tuning().min_path_state,
+                  pool_.cpu_load->IsScarce(now)
+                      ? LinkState::kSpare
+                      : pool_.controller->link().GetPathState(
+                            now, address.empty() ? nullptr : &GetPeer(address)->path));
+}
+
+Duration PeerClient::GetTailTransit() const {
+  return pool_.controller->link().GetTailTransit(runtime_.GetTime());
 }
 
 // It grows with the delay of the network, so that a late reply can still extend the timeout.
 Duration PeerClient::GetMaxPingWait() const {
   return std::max(kMaxPingTimeoutFactor * tuning_.ping_timeout,
-                  std::min(4 * network_delay_.GetTail(runtime_.GetTime()), kMaxCongestedPingWait));
+                  std::min(4 * GetTailTransit(), kMaxCongestedPingWait));
 }
 
 Duration PeerClient::GetPingSlack(const Peer& peer) const {
-  const TimePoint now = runtime_.GetTime();
-  return 2 * std::max(peer.slow_transit.Get(now), network_delay_.GetTail(now));
+  const Duration transit =
+      std::max(peer.path.max_transit.Get(runtime_.GetTime()), GetTailTransit());
+  return transit > tuning_.ping_timeout / 2 ? 2 * transit : Duration::zero();
 }
 
 void PeerClient::CountTransfer(const Peer& peer, size_t size_bytes) {
@@ -248,9 +263,10 @@ void PeerClient::CountTransfer(const Peer& peer, size_t size_bytes) {
 }
 
 Task<Result<pb::Reply>> PeerClient::WaitForFailure(PeerPointer peer) {
-  const Duration delay = tuning_.ping_delay;
   TimePoint silence_start_time = runtime_.GetTime();
   do {
+    // Otherwise the pings would grow with the delay of the network, and add to it.
+    const Duration delay = tuning_.ping_delay + std::min(GetPingSlack(*peer) / 2, kMaxExtraPingDelay);
     {
       const PauseDetector::WatchedTimer timer(pauses_, silence_start_time + delay);
       co_await SleepUntil(silence_start_time + delay);

@@ -6,8 +6,8 @@
 #include <string>
 
 #include "attempt/pool_access.h"
+#include "flow/link_monitor.h"
 #include "format/peer.pb.h"
-#include "peer/network_delay.h"
 #include "peer/pause_detector.h"
 #include "peer/peer_tuning.h"
 #include "peer/peer_verifier.h"
@@ -36,9 +36,8 @@ class PeerClient {
  public:
   PeerClient(PoolAccess& pool, const NodeIdentity& identity, const PeerTuning& tuning,
              PeerVerifier& verifier, PeerTransport* transport)
-      : runtime_(pool.runtime),
-        store_delay_(pool.delay),
-        guard_(*pool.guard),
+      : pool_(pool),
+        runtime_(pool.runtime),
         identity_(identity),
         tuning_(tuning),
         verifier_(verifier),
@@ -56,9 +55,9 @@ class PeerClient {
 
   // Returns true if the replies of several peers have lately been late. A missing reply then
   // suggests a full link, to which a takeover would add load.
-  bool IsNetworkCongested() const {
-    return network_delay_.GetTail(runtime_.GetTime()) > tuning_.ping_timeout;
-  }
+  bool IsNetworkCongested() const { return GetTailTransit() > tuning_.ping_timeout; }
+  // Returns the state of the path to the leader at `address`, which is empty for this node.
+  LinkState GetPathState(const std::string& address);
 
   // Records a process that a verified peer has verified in turn (S25).
   void AddVerifiedProcess(const std::string& address, uint64_t process_id);
@@ -85,12 +84,12 @@ class PeerClient {
  private:
   struct Peer {
     std::string address;
+    LinkMonitor::Path path;
     uint64_t verified_process_id = 0;
     TimePoint last_reply_time = TimePoint::min();
     TimePoint exit_report_time = TimePoint::min();
     // Until this time, calls fail without waiting for another ping timeout.
     TimePoint failed_until = TimePoint::min();
-    RecentDelay slow_transit;  // Of the calls that were slow.
     LogId log;
     bool is_stalled = false;
     std::string store_error;
@@ -109,20 +108,19 @@ class PeerClient {
   Task<bool> SendPing(PeerPointer peer);
   Task<> RunPing(PeerPointer peer, Future<bool> result);
   void RecordPosition(Peer& peer, const pb::Request& request, const pb::Reply& reply);
-  void RecordTransit(Peer& peer, Duration transit);
+  Duration GetTailTransit() const;
   Duration GetMaxPingWait() const;
   Duration GetPingSlack(const Peer& peer) const;
   void CountTransfer(const Peer& peer, size_t size_bytes);
 
+  PoolAccess& pool_;
   Runtime& runtime_;
-  const StoreDelay& store_delay_;
-  PoolGuard& guard_;
+  PoolGuard& guard_ = *pool_.guard;
   const NodeIdentity& identity_;
   const PeerTuning tuning_;
   PeerVerifier& verifier_;
   PeerTransport* transport_;
   std::map<std::string, PeerPointer> peers_;
-  NetworkDelay network_delay_;
   PauseDetector pauses_{runtime_};
   TaskScope pings_;
   SingleFlight<uint64_t> verifications_{runtime_};  // By process id.

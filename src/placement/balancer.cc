@@ -134,12 +134,7 @@ Task<> Balancer::Rebalance() {
     co_await Evacuate(deadline);
     co_return;
   }
-  // A move would only add to the trouble of the store. A backlog on a full link shows neither the
-  // usual writers nor the usual loads.
-  if (dependencies_.health.IsStoreTroubled() ||
-      (dependencies_.policy.surge().IsRecent() &&
-       dependencies_.health.GetBandwidth() == Bandwidth::kScarce) ||
-      dependencies_.traffic.shards().empty()) {
+  if (dependencies_.health.WouldMovesAddLoad() || dependencies_.traffic.shards().empty()) {
     co_return;
   }
   MovePlanner planner = CreatePlanner();

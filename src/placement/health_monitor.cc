@@ -47,14 +47,8 @@ Task<> HealthMonitor::Run() {
     const uint64_t previous_count = std::exchange(work_count, dependencies_.traffic.work_count());
     congestion_.AddSample(now - due_time, now - start_time, work_count - previous_count,
                           tuning_.get_thread_cpu_time(runtime_));
-    surge_.AddSample(now - start_time, work_count - previous_count);
     congestion_.AddWorkDuration(tuning_.time_fixed_work(runtime_));
-    const LinkState link = dependencies_.pool.controller->GetLinkState();
-    if (IsLimited(dependencies_.pool) ||
-        (surge_.IsRecent() && HasBacklog() && link != LinkState::kSpare)) {
-      surge_.RecordBacklog();
-    }
-    bandwidth_.AddSample(now - start_time, link,
+    bandwidth_.AddSample(now - start_time, dependencies_.pool.controller->GetLinkState(),
                          dependencies_.traffic.submission_count() - submission_count);
     submission_count = dependencies_.traffic.submission_count();
     if (GetStoreDelay() > tuning_.slow_store_delay) {
@@ -101,8 +95,9 @@ bool HealthMonitor::HasBacklog() const {
   return is_congested() || runtime_.GetTime() < backlog_end_time_;
 }
 
-bool HealthMonitor::IsStoreTroubled() const {
-  return GetStoreDelay() > tuning_.slow_store_delay || IsLimited(dependencies_.pool);
+bool HealthMonitor::WouldMovesAddLoad() const {
+  return runtime_.GetTime() < backlog_end_time_ || IsLimited(dependencies_.pool) ||
+         !AreMostPeersHealthy();
 }
 
 bool HealthMonitor::AreWritesThrottled() const {
@@ -119,7 +114,7 @@ Task<> HealthMonitor::CheckSuspicion() {
              AreMostPeersHealthy()) {
     Degrade(dependencies_.policy.degradation());
   } else if ((is_store_path_slow_ ||
-              (GetStoreDelay() > tuning_.slow_store_delay && !surge_.IsRecent())) &&
+              GetStoreDelay() > tuning_.slow_store_delay) &&
              co_await IsStorePathAnOutlier()) {
     is_store_path_slow_ = true;
     Degrade("its requests to the store are far slower than those of its peers");
@@ -147,14 +142,16 @@ bool HealthMonitor::IsThreadSlowUnderLoad() {
 void HealthMonitor::Degrade(std::string reason) {
   const TimePoint now = runtime_.GetTime();
   const bool was_healthy = dependencies_.policy.degradation().empty();
+  // The test of an idle link hardly shows that it is slow, unlike that of an idle thread.
+  const Duration min_duration = tuning_.degraded_duration / (is_store_path_slow_ ? 1 : 6);
   if (was_healthy) {
     runtime_.Count<"node.degradations">();
     GetLogger().warn("this node is degraded, and gives up its namespaces: {}", reason);
-    degraded_duration_ =
-        std::clamp(now < recovery_time_ + degraded_duration_ ? 2 * degraded_duration_ : Duration(),
-                   tuning_.degraded_duration, kMaxRelapseFactor * tuning_.degraded_duration);
+    const bool is_relapse = now < recovery_time_ + std::max(degraded_duration_, min_duration * 2);
+    degraded_duration_ = std::clamp(is_relapse ? 2 * degraded_duration_ : Duration(), min_duration,
+                                    kMaxRelapseFactor * tuning_.degraded_duration);
   }
-  recovery_time_ = now + (was_healthy ? degraded_duration_ : tuning_.degraded_duration / 4);
+  recovery_time_ = now + (was_healthy ? degraded_duration_ : tuning_.degraded_duration / 6);
   dependencies_.policy.SetDegradation(std::move(reason));
   changed_.NotifyAll();
 }
@@ -181,7 +178,7 @@ bool HealthMonitor::AreMostPeersHealthy() const {
 // The node and its witnesses write objects at the same time.
 Task<bool> HealthMonitor::IsStorePathAnOutlier() {
   const std::vector<std::string> witnesses = DrawWitnesses();
-  if (witnesses.empty() || IsLimited(dependencies_.pool)) {
+  if (witnesses.empty() || IsLimited(dependencies_.pool) || !AreMostPeersHealthy()) {
     co_return false;
   }
   runtime_.Count<"node.store_path_checks">();
@@ -208,8 +205,7 @@ Task<bool> HealthMonitor::IsStorePathAnOutlier() {
     return 2 * success_count + std::min<size_t>(failure_count, 1) > witnesses.size();
   };
   if (!co_await succeeded.WaitUntil(has_majority, start_time + kCheckTimeout)) {
-    surge_.RecordBacklog();  // The store fails for the witnesses too.
-    co_return false;
+    co_return false;  // The store fails for the witnesses too.
   }
   const Duration timeout = std::max(kOutlierFactor * (runtime_.GetTime() - start_time),
                                     tuning_.slow_store_delay * 3 / 4);

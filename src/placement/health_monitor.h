@@ -9,7 +9,6 @@
 #include "placement/gossip.h"
 #include "placement/placement_policy.h"
 #include "placement/store_check.h"
-#include "placement/surge_detector.h"
 #include "placement/traffic_meter.h"
 #include "runtime/coalescer.h"
 
@@ -38,8 +37,9 @@ class HealthMonitor {
   // Returns when the node becomes degraded or congested, or at `deadline`.
   Task<> WaitForChange(TimePoint deadline) { co_await changed_.Wait(deadline); }
 
-  // Returns true if the store is slow or limits this node, whoever else is affected.
-  bool IsStoreTroubled() const;
+  // Returns true if this node's log or much of the fleet has a backlog, or the store limits writes.
+  // A move then takes seconds, and the loads and writers of shards are not the usual ones.
+  bool WouldMovesAddLoad() const;
   bool AreWritesThrottled() const;
 
   // Returns kSpare only if nearly all servers have spare bandwidth, since the writers of a merged
@@ -67,8 +67,6 @@ class HealthMonitor {
   Runtime& runtime_ = dependencies_.pool.runtime;
   const PlacementTuning& tuning_ = dependencies_.policy.tuning();
   CongestionDetector congestion_{tuning_.max_thread_lag};
-  // A surge explains slow store requests, and would fill the link of the next leader too.
-  SurgeDetector& surge_ = dependencies_.policy.surge();
   double capacity_ = tuning_.capacity;
   BandwidthHistory bandwidth_{tuning_};
   TimePoint overload_time_ = kNoDeadline;  // When the current congestion lowers the capacity.

@@ -7,7 +7,6 @@
 
 #include "deed/member_status.h"
 #include "placement/placement_tuning.h"
-#include "placement/surge_detector.h"
 #include "placement/traffic_meter.h"
 
 namespace deed {
@@ -35,7 +34,6 @@ class PlacementPolicy {
   bool is_draining() const { return is_leaving_ || !degradation_.empty(); }
   const std::string& degradation() const { return degradation_; }
   bool is_leaving() const { return is_leaving_; }
-  SurgeDetector& surge() { return surge_; }
   TrafficMeter& traffic() { return traffic_; }
   const PlacementTuning& tuning() const { return tuning_; }
 
@@ -44,7 +42,6 @@ class PlacementPolicy {
 
   const PlacementTuning tuning_;
   TrafficMeter traffic_;
-  SurgeDetector surge_;
   bool is_leaving_ = false;
   std::string degradation_;
   std::deque<PlacementChange> changes_;

@@ -45,7 +45,8 @@ struct PlacementTuning {
   };
   // Runs a fixed computation of about 25 us on the calling thread, and returns its duration.
   Duration (*time_fixed_work)(Runtime&) = [](Runtime&) { return Duration::zero(); };
-  // A degraded node tries again after this time, which doubles with each relapse.
+  // A node with a slow store path tries again after this time, and one with a slow thread after a
+  // sixth of it. Each relapse doubles the time.
   Duration degraded_duration = 30s;
 };
 

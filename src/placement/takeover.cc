@@ -400,7 +400,6 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
   if (binding_.is_own_write) {
     runtime_.Count<"node.terms_bound">();
     if (is_recovering_) {
-      dependencies_.policy.surge().RecordBacklog();
       dependencies_.policy.RecordChange(
           {runtime_.GetWallTimeMs(), "takeover", FormatShardName(shard_.namespace_name()),
            fmt::format("from {} to {}", previous_address, own_address_),

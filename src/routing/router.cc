@@ -87,7 +87,6 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
   if (reply.ok() && reply->has_grant() && route.term >= window->term()) {
     const Duration transit = now - send_time - reply->service_time_us() * Duration(1us);
     runtime_.RecordStage<"peer.transit">(transit);
-    admission_.RecordTransit(route.address, transit, request.payload.size());
     if (reply->code() == pb::Reply::OK && now - send_time < kMaxPromptLatency) {
       window->RecordSuccess();
     }
@@ -132,9 +131,9 @@ Task<Result<pb::Reply>> Router::ServeLocally(PeerRequest& request, Try serve, Ti
 
 LeaderPath Router::GetLeaderPath(const std::optional<Route>& route, const PeerRequest& request) {
   if (!route) {
-    return {.state = admission_.GetPathState(""), .is_local = true};
+    return {.state = peers_.GetPathState(""), .is_local = true};
   }
-  return {.state = admission_.GetPathState(route->address),
+  return {.state = peers_.GetPathState(route->address),
           .exceeds_inline_limit =
               admission_.GetWindow(GetFlow(request))->ExceedsInlineLimit(request.payload.size())};
 }

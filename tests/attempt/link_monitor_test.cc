@@ -2,21 +2,26 @@
 
 #include <gtest/gtest.h>
 
+#include <vector>
+
 namespace deed {
 namespace {
 
+const FlowTuning kLinkTuning;
+constexpr size_t kPayloadBytes = size_t{64} << 10;
+
 // Records 100 calls a second, of which every `period`th one is delayed by `delay`.
 double RunCalls(LinkMonitor& link, TimePoint& now, int period, Duration delay) {
+  LinkMonitor::Path path(kLinkTuning);
   for (int index = 1; index <= 3000; ++index) {
     now += 10ms;
-    link.RecordTransit(now, 2ms + (index % period == 0 ? delay : 0ms));
+    link.RecordCall(now, path, 2ms + (index % period == 0 ? delay : 0ms), 0);
   }
   return link.GetHeadroom(now);
 }
 
 TEST(LinkMonitorTest, FallsWithTheShareOfDelayedCallsAndRecovers) {
-  const FlowTuning tuning;
-  LinkMonitor link(tuning);
+  LinkMonitor link(kLinkTuning);
   TimePoint now;
   EXPECT_EQ(RunCalls(link, now, 2, 3ms), 1);
   EXPECT_GT(RunCalls(link, now, 30, 20ms), 900.0 / 4096);
@@ -25,8 +30,7 @@ TEST(LinkMonitorTest, FallsWithTheShareOfDelayedCallsAndRecovers) {
 }
 
 TEST(LinkMonitorTest, LongerPathBecomesTheBase) {
-  const FlowTuning tuning;
-  LinkMonitor link(tuning);
+  LinkMonitor link(kLinkTuning);
   TimePoint now;
   RunCalls(link, now, 1, 0ms);
   EXPECT_LT(RunCalls(link, now, 1, 20ms), 128.0 / 4096);
@@ -36,10 +40,60 @@ TEST(LinkMonitorTest, LongerPathBecomesTheBase) {
   EXPECT_EQ(link.GetHeadroom(now), 1);
 }
 
+TEST(LinkMonitorTest, QueueIsStandingWhileMostCallsWait) {
+  LinkMonitor link(kLinkTuning);
+  TimePoint now;
+  RunCalls(link, now, 3, 200ms);
+  EXPECT_FALSE(link.HasStandingQueue(now));
+  EXPECT_EQ(RunCalls(link, now, 1, 30ms), 0);
+  EXPECT_TRUE(link.HasStandingQueue(now));
+  EXPECT_FALSE(link.HasStandingQueue(now + 1s));
+}
+
+TEST(LinkMonitorTest, OnlyAStandingQueueOfAboutAStoreWriteCongestsAPath) {
+  LinkMonitor link(kLinkTuning);
+  LinkMonitor::Path path(kLinkTuning);
+  const LinkMonitor::Path other_path(kLinkTuning);
+  TimePoint now = TimePoint() + 1min;
+  const auto is_congested_after = [&](Duration transit) {
+    link.RecordCall(now += 200ms, path, transit, kPayloadBytes);
+    return link.GetPathState(now, &path) == LinkState::kCongested;
+  };
+  for (const Duration transit : {1ms, 300ms, 1ms, 30ms, 30ms, 300ms}) {
+    EXPECT_FALSE(is_congested_after(transit));
+  }
+  EXPECT_TRUE(is_congested_after(300ms));
+  EXPECT_TRUE(is_congested_after(1ms));
+  EXPECT_EQ(link.GetPathState(now, &other_path), LinkState::kSpare);
+  EXPECT_EQ(link.GetPathState(now + 800ms, &path), LinkState::kSpare);
+}
+
+TEST(LinkMonitorTest, ConstantRoundTripIsNoQueue) {
+  LinkMonitor link(kLinkTuning);
+  LinkMonitor::Path path(kLinkTuning);
+  for (TimePoint now = TimePoint() + 1min; now < TimePoint() + 2min; now += 1s) {
+    link.RecordCall(now, path, 300ms, kPayloadBytes);
+    EXPECT_EQ(link.GetPathState(now, &path), LinkState::kSpare);
+  }
+}
+
+TEST(LinkMonitorTest, TailIsTheTransitThatTwoPeersHaveReached) {
+  LinkMonitor link(kLinkTuning);
+  std::vector paths(3, LinkMonitor::Path(kLinkTuning));
+  TimePoint now;
+  link.RecordCall(now += 10ms, paths[0], 3s, 0);
+  link.RecordCall(now += 10ms, paths[0], 100ms, 0);
+  EXPECT_EQ(link.GetTailTransit(now), 0s);
+  link.RecordCall(now += 10ms, paths[1], 2s, 0);
+  EXPECT_EQ(link.GetTailTransit(now), 2s);
+  link.RecordCall(now += 9s, paths[2], 100ms, 0);
+  EXPECT_EQ(link.GetTailTransit(now), 2s);
+  EXPECT_EQ(link.GetTailTransit(now + 1s), 0s);
+}
+
 TEST(LinkMonitorTest, SlowLargeWritesShowCongestionUnlessSmallRequestsAreSlowToo) {
   constexpr size_t kLargeBytes = size_t{1} << 20;
-  const FlowTuning tuning;
-  LinkMonitor link(tuning);
+  LinkMonitor link(kLinkTuning);
   const auto record_requests = [&](Duration read_latency) {
     for (int count = 0; count < 64; ++count) {
       link.RecordRead(read_latency, 0);

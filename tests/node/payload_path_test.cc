@@ -1,35 +1,11 @@
 // The choice between an inline payload and a pack, and the limits of packs.
 #include <fmt/core.h>
 
-#include "flow/path_monitor.h"
 #include "routing/pack_writer.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
 namespace {
-
-TEST(PathMonitorTest, OnlyAStandingQueueCongestsAPath) {
-  PathMonitor paths;
-  const TimePoint start_time = TimePoint() + 1min;
-  paths.RecordTransit("leader", 1ms, start_time);
-  paths.RecordTransit("leader", 300ms, start_time + 1s);
-  paths.RecordTransit("leader", 1ms, start_time + 1200ms);
-  paths.RecordTransit("leader", 300ms, start_time + 1400ms);
-  EXPECT_FALSE(paths.IsCongested("leader", start_time + 1400ms));
-  paths.RecordTransit("leader", 300ms, start_time + 2s);
-  paths.RecordTransit("leader", 1ms, start_time + 3s);
-  EXPECT_TRUE(paths.IsCongested("leader", start_time + 6s));
-  EXPECT_FALSE(paths.IsCongested("other", start_time + 6s));
-  EXPECT_FALSE(paths.IsCongested("leader", start_time + 7s));
-}
-
-TEST(PathMonitorTest, ConstantRoundTripIsNoQueue) {
-  PathMonitor paths;
-  for (TimePoint now = TimePoint() + 1min; now < TimePoint() + 2min; now += 1s) {
-    paths.RecordTransit("leader", 300ms, now);
-    EXPECT_FALSE(paths.IsCongested("leader", now));
-  }
-}
 
 class PayloadPathTest : public ::testing::Test {
  protected:
