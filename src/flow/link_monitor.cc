@@ -18,8 +18,9 @@ void LinkMonitor::RecordCall(TimePoint now, Path& path, Duration transit, size_t
   path.min_transit = std::min(path.min_transit, transit);
   // A bypass costs a store write, so it pays only for a queue of about that length. A saturated
   // thread delays calls too, and a bypass of small payloads would relieve nothing.
+  const Duration bypass_cost = std::max(GetBaseLatency() / 2, tuning_.min_base_latency);
   if ((size_bytes >= tuning_.min_congesting_bytes || now < path.congestion_end_time) &&
-      path.excess_delay.RecordSample(transit - path.min_transit - GetBaseLatency() / 2, now)) {
+      path.excess_delay.RecordSample(transit - path.min_transit - bypass_cost, now)) {
     path.congestion_end_time = now + tuning_.queue_lifetime;
   }
   if (size_bytes <= tuning_.min_inline_limit_bytes) {
