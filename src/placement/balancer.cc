@@ -142,7 +142,7 @@ Task<> Balancer::Rebalance() {
   is_consolidating_ = !moves.empty() && !planner.is_own_log_needed();
   const absl::Cleanup on_end = [this] { is_consolidating_ = false; };
   const TimePoint start_time = runtime_.GetTime();
-  if (const size_t count = moves.size(); co_await RunMoves(std::move(moves), deadline) < count) {
+  if (!moves.empty() && co_await RunMoves(std::move(moves), deadline) == 0) {
     // A refusal is immediate. A move that fails later, as for damage, may have loaded the shard.
     is_consolidating_ = false;
     co_await Sleep(runtime_,

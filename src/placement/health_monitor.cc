@@ -18,8 +18,6 @@ constexpr Duration kCheckTimeout = 3s;
 // While all nodes are slow, the checks become rare.
 constexpr Duration kMinCheckDelay = 100ms;
 constexpr Duration kMaxCheckDelay = 3s;
-// A leader with a backlog has a late segment at least this often.
-constexpr Duration kBacklogLifetime = 5s;
 constexpr int kRecoveryTestRunCount = 800;
 constexpr int kMaxRelapseFactor = 16;
 // A lowered capacity doubles in about two minutes.
@@ -52,7 +50,7 @@ Task<> HealthMonitor::Run() {
                          dependencies_.traffic.submission_count() - submission_count);
     submission_count = dependencies_.traffic.submission_count();
     if (GetStoreDelay() > tuning_.slow_store_delay) {
-      backlog_end_time_ = now + kBacklogLifetime;
+      dependencies_.policy.RecordBacklog(now);
     }
     UpdateCapacity(was_congested);
     if (checks_.size() > 0) {
@@ -92,11 +90,11 @@ Bandwidth HealthMonitor::GetBandwidth() const {
 }
 
 bool HealthMonitor::HasBacklog() const {
-  return is_congested() || runtime_.GetTime() < backlog_end_time_;
+  return is_congested() || dependencies_.policy.HasBacklog(runtime_.GetTime());
 }
 
 bool HealthMonitor::WouldMovesAddLoad() const {
-  return runtime_.GetTime() < backlog_end_time_ || IsLimited(dependencies_.pool) ||
+  return dependencies_.policy.HasBacklog(runtime_.GetTime()) || IsLimited(dependencies_.pool) ||
          !AreMostPeersHealthy();
 }
 

@@ -46,7 +46,7 @@ class HealthMonitor {
   // log forward all of their payloads.
   Bandwidth GetBandwidth() const;
   bool is_congested() const { return congestion_.is_congested(); }
-  // Returns true if the thread is congested, or the log has lately waited for the store.
+  // Returns true if the thread is congested, or the log or a takeover has lately been late.
   bool HasBacklog() const;
   bool is_store_path_slow() const { return is_store_path_slow_; }
   // The load that this node should lead. Congestion lowers it for some minutes.
@@ -70,7 +70,6 @@ class HealthMonitor {
   double capacity_ = tuning_.capacity;
   BandwidthHistory bandwidth_{tuning_};
   TimePoint overload_time_ = kNoDeadline;  // When the current congestion lowers the capacity.
-  TimePoint backlog_end_time_ = TimePoint::min();
   bool is_store_path_slow_ = false;
   Duration degraded_duration_{};
   TimePoint recovery_time_;  // Of the current or last degradation.

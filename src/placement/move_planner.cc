@@ -13,6 +13,8 @@ namespace {
 
 // A zone keeps enough logs that they are this full.
 constexpr double kTargetUtilization = 0.85;
+// A log with less of its capacity has probably adopted no other.
+constexpr double kMinMergedUtilization = 0.4;
 // A leader gives up shards only above this multiple of its capacity, so that none moves back.
 constexpr double kReliefFactor = 1.75;
 // The writers of a shard are known after this many recent operations.
@@ -54,8 +56,12 @@ MovePlanner::MovePlanner(const PlacementTuning& tuning, const MemberTable& membe
       nodes_.push_back({&record, static_cast<double>(record.load())});
     }
   }
-  std::ranges::sort(nodes_, std::greater(), [](const Node& node) {
-    return std::pair(node.load, node.record->process_id());
+  // The loads of similar nodes differ between views. If their order followed that noise, a log
+  // would first attract shards and then give them up.
+  std::ranges::sort(nodes_, std::greater(), [&](const Node& node) {
+    const bool is_merged = node.load >= kMinMergedUtilization * tuning.capacity;
+    return std::pair(is_merged ? node.load : std::min(node.load, tuning.busy_load),
+                     node.record->process_id());
   });
   mean_load_ = members.GetTotalLoad() / static_cast<double>(nodes_.size());
   MarkNeededLogs();

@@ -21,6 +21,10 @@ class PlacementPolicy {
   // An empty `reason` means that the node is healthy.
   void SetDegradation(std::string reason) { degradation_ = std::move(reason); }
 
+  // Records that this node's log or its callers have had to wait, as for a takeover.
+  void RecordBacklog(TimePoint now) { backlog_end_time_ = now + kBacklogLifetime; }
+  bool HasBacklog(TimePoint now) const { return now < backlog_end_time_; }
+
   // For `deed status` only. Keeps the newest kMaxChangeCount.
   void RecordChange(PlacementChange change) {
     if (changes_.size() == kMaxChangeCount) {
@@ -39,9 +43,12 @@ class PlacementPolicy {
 
  private:
   static constexpr size_t kMaxChangeCount = 100;
+  // A leader with a backlog has a late segment at least this often.
+  static constexpr Duration kBacklogLifetime = 5s;
 
   const PlacementTuning tuning_;
   TrafficMeter traffic_;
+  TimePoint backlog_end_time_ = TimePoint::min();
   bool is_leaving_ = false;
   std::string degradation_;
   std::deque<PlacementChange> changes_;

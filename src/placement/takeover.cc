@@ -400,6 +400,7 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
   if (binding_.is_own_write) {
     runtime_.Count<"node.terms_bound">();
     if (is_recovering_) {
+      dependencies_.policy.RecordBacklog(runtime_.GetTime());
       dependencies_.policy.RecordChange(
           {runtime_.GetWallTimeMs(), "takeover", FormatShardName(shard_.namespace_name()),
            fmt::format("from {} to {}", previous_address, own_address_),
