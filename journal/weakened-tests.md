@@ -194,3 +194,5 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | No test passes `allow_empty` to a restore, and the client's restore of an empty prefix must succeed | Follows the manual | That is the behavior of 0.4.0 again. The history checker sends these restores beside an older node too. |
 | `test_backup.py` and the backup scenario complete an update with `deed recover --keep-backup` instead of the manual's shell loop | Follows the manual | The loop is gone from the manual. The reproductions still run it. A refusal is now asserted instead of ignored. |
 | The backup scenario's parts have up to three files, and share some with other parts | Stricter | It reaches the reuse of files. Its last step is a whole recovery beside a run. |
+| `ASlowNetworkEndsTheLeasesWithoutAFence` allows one fence for each move after the network has recovered | Weaker only for such moves | Its shards move to their only writer after 20 s, and an id that is reserved during a move needs a fence. Until then it still allows none. |
+| `PathMonitorTest` and `NetworkDelayTest` are now cases of `LinkMonitorTest`, and `SurgeDetectorTest` is deleted | Equal; deleted with its mechanism | A path is congested from half a base latency for 1 s, instead of from 20 ms for 5 s. See [cpu-shortage.md](cpu-shortage.md). |

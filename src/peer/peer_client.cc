@@ -128,7 +128,8 @@ PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
   if (peers_.size() >= kMaxIdlePeerCount) {
     std::erase_if(peers_, [](const auto& entry) { return entry.second.use_count() == 1; });
   }
-  return peers_[address] = std::make_shared<Peer>(address, LinkMonitor::Path(pool_.controller->tuning()));
+  return peers_[address] =
+             std::make_shared<Peer>(address, LinkMonitor::Path(pool_.controller->tuning()));
 }
 
 // S25: an address gets only greetings until a process of this pool has answered there.
@@ -198,8 +199,8 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   const bool was_connected = std::exchange(peer->last_reply_time, now) != TimePoint::min();
   peer->failed_until = TimePoint::min();
   // A ping waits in the same connection as the other calls, so each predicts its round trip.
-  const Duration transit =
-      std::min<Duration>(now - start_time - reply.service_time_us() * Duration(1us), GetMaxPingWait());
+  const Duration transit = std::min<Duration>(
+      now - start_time - reply.service_time_us() * Duration(1us), GetMaxPingWait());
   // A handshake takes several round trips, so it shows only a long queue.
   if (!pauses_.WasPausedSince(start_time) &&
       (was_connected || transit > tuning_.ping_timeout / 2)) {
@@ -266,7 +267,8 @@ Task<Result<pb::Reply>> PeerClient::WaitForFailure(PeerPointer peer) {
   TimePoint silence_start_time = runtime_.GetTime();
   do {
     // Otherwise the pings would grow with the delay of the network, and add to it.
-    const Duration delay = tuning_.ping_delay + std::min(GetPingSlack(*peer) / 2, kMaxExtraPingDelay);
+    const Duration delay =
+        tuning_.ping_delay + std::min(GetPingSlack(*peer) / 2, kMaxExtraPingDelay);
     {
       const PauseDetector::WatchedTimer timer(pauses_, silence_start_time + delay);
       co_await SleepUntil(silence_start_time + delay);

@@ -20,7 +20,7 @@ constexpr Duration kMoveTimeout = 20s;
 constexpr size_t kMaxMovesPerReceiver = 128;
 constexpr size_t kMaxBusyReceiverCount = 8;
 // A receiver reads the tail of each sender, with up to 64 of those connections.
-constexpr size_t kMaxSenderCount = 2;
+constexpr size_t kMaxSenderCount = 4;
 constexpr size_t kMaxPublishedRouteCount = 256;
 // Smaller changes are not published, so that the gossip of a steady fleet is quiet.
 constexpr double kMinLoadChangeFraction = 0.15;

@@ -111,8 +111,7 @@ Task<> HealthMonitor::CheckSuspicion() {
   } else if (was_degraded && !is_store_path_slow_ && IsThreadSlowUnderLoad() &&
              AreMostPeersHealthy()) {
     Degrade(dependencies_.policy.degradation());
-  } else if ((is_store_path_slow_ ||
-              GetStoreDelay() > tuning_.slow_store_delay) &&
+  } else if ((is_store_path_slow_ || GetStoreDelay() > tuning_.slow_store_delay) &&
              co_await IsStorePathAnOutlier()) {
     is_store_path_slow_ = true;
     Degrade("its requests to the store are far slower than those of its peers");

@@ -409,9 +409,13 @@ TEST_F(IdClaimTest, ASlowNetworkEndsTheLeasesWithoutAFence) {
 
   cluster_.network().SetOptions({});
   cluster_.scheduler().RunFor(6s);
+  EXPECT_EQ(cluster_.GetCounters()["node.id_fences"], 0);
+  const uint64_t move_count = cluster_.GetCounters()["node.moves"];
   MeasurePublishes(/*has_plain_ids=*/true);
   EXPECT_GT(cluster_.GetCounters()["node.early_claims"], early_claim_count);
-  EXPECT_EQ(cluster_.GetCounters()["node.id_fences"], 0);
+  // The one id that is reserved while its shard moves needs a fence (S139).
+  EXPECT_LE(cluster_.GetCounters()["node.id_fences"],
+            cluster_.GetCounters()["node.moves"] - move_count);
 }
 
 TEST_F(IdClaimTest, AHandoverCausesNoFence) {

@@ -1,0 +1,44 @@
+# Machines that are short of CPU time
+
+## Problem
+
+The standard fleet stayed overloaded without any fault ([fleet-after-packs.md](fleet-after-packs.md)). Its ten nodes share 8 cores with their network and
+with other tenants. The load simulator gave each node a core, and its links carried small messages for free.
+
+## The model
+
+With `--cores-per-node`, the runnable nodes of a machine and its network (0.2 cores for each node) share the cores that other tenants leave. Threads and link
+slow down by the same factor, which is updated every 50 ms. Each message also takes the link as long as 4 KiB would: at that size, 0.4.0's 140 MB/s and the
+110 MB/s of `1f4e768c` cost a machine about the same. A new store connection costs four messages and two round trips. The fault `cpu_shortage` draws the
+stolen fraction of each machine anew every few seconds.
+
+The model does not have the pauses of a virtual CPU, or the handshakes between peers. It slows the fixed work that a node times, which real sharing would not.
+
+## What grew with the delay
+
+The counters of the real run showed the largest cause. Its 3.4 million repeated operations were fences of ids (S110): about 90 for each fence, in every window of 8 s.
+A slow witness round ended a lease, and each retry repeated the whole fence. The other causes showed in the model.
+
+| Work | Cause | Remedy |
+|---|---|---|
+| Packs | The bypass began at a queue of 20 ms and lasted 5 s, although a pack costs a store write. | It begins at half a base latency, and lasts 1 s. |
+| Hedges and read-backs | They join the queue that has delayed the first copy. | None while the median call waits 15 ms. |
+| Pings | A silent peer got one every 150 ms, whatever the round trip. | The delay grows with the recent transit, by at most 1 s. |
+| Test writes of the store path | Each suspicion cost up to six writes of 256 KiB, even if most peers had a backlog too. | No test unless most peers are healthy. |
+| Moves | A leader paused them only while a write was late at that instant. | None for 5 s after a late write, or while a third of the peers have a backlog. |
+| Degradation | It lasted 30 s after the shortage, and its callers overloaded the next machine. | A slow thread is tested again after 5 s. |
+
+## Each change's own gain
+
+All figures are simulated, with seeds 1 and 2. These are of `cpu_shortage --stolen-fraction 0.45 --duration 10`, and each row adds to the one before.
+
+| Change | Publish p99 in ms | Packed payloads a second | Store requests a second |
+|---|---|---|---|
+| None | 478, 407 | 601, 524 | 2,893, 2,829 |
+| Pings, test writes, moves, and a bypass from one base latency | 458, 489 | 142, 151 | 2,282, 2,360 |
+| No hedged reads or read-backs on a busy link | 350, 488 | 150, 155 | 2,443, 2,125 |
+| No early hedges either | 319, 408 | 140, 144 | 2,411, 2,175 |
+
+With the second row alone, half a base latency gave 440 and 422, and no bypass 458 and 481. Without a shortage, hedges gain about 20 ms: `limited_links` had 220 to 226,
+231 to 242 without hedged reads, and 241 to 246 without early hedges. So they end at a standing queue, not on a busy link.
+The test writes fell from 0.9 and 1.2 to 0.4 and 0.2 a second in `cpu_shortage`.
