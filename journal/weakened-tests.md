@@ -196,3 +196,4 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | The backup scenario's parts have up to three files, and share some with other parts | Stricter | It reaches the reuse of files. Its last step is a whole recovery beside a run. |
 | `ASlowNetworkEndsTheLeasesWithoutAFence` allows one fence for each move after the network has recovered | Weaker only for such moves | Its shards move to their only writer after 20 s, and an id that is reserved during a move needs a fence. Until then it still allows none. |
 | `PathMonitorTest` and `NetworkDelayTest` are now cases of `LinkMonitorTest`, and `SurgeDetectorTest` is deleted | Equal; deleted with its mechanism | A path is congested from half a base latency for 1 s, instead of from 20 ms for 5 s. See [cpu-shortage.md](cpu-shortage.md). |
+| `shutdown_s` of `idle_namespaces` and `recovery_s` of `limited_links_paused_shard_leader` are marked as missed again | As before 9b72c90b | That commit made them limits after three seeds. Unrelated commits then showed that they hold only in most seeds. |
