@@ -15,6 +15,7 @@
 #include "sim/backup/scenario.h"
 #include "sim/damage/lost_end_scenario.h"
 #include "sim/damage/scenario.h"
+#include "sim/disk_cache_scenario.h"
 #include "sim/engine_scenario.h"
 #include "sim/gateway/gateway_simulation.h"
 #include "sim/operation_id_scenario.h"
@@ -55,6 +56,9 @@ SeedResult RunAllScenarios(uint64_t seed, bool is_tracing) {
   }
   if (seed % kSeedsPerBackupScenario == 2) {
     AddScenarioResult(RunBackupScenario(seed, is_tracing), result);
+  }
+  if (seed % kSeedsPerDamageScenario == 4) {
+    AddScenarioResult(RunDiskCacheScenario(seed, is_tracing), result);
   }
   if (seed % kSeedsPerDamageScenario == 6) {
     AddScenarioResult(RunEngineScenario(seed, is_tracing), result);
@@ -156,6 +160,10 @@ int RunProgram(int argc, char** argv) {
          "--engine", [&] { scenario = RunEngineScenario; },
          "Run only the scenario of properties, sequences and TTLs, for every seed")
       ->excludes("--damage", "--backup", "--operation-ids");
+  app.add_flag_callback(
+         "--disk-cache", [&] { scenario = RunDiskCacheScenario; },
+         "Run only the scenario of the disk cache, for every seed")
+      ->excludes("--damage", "--backup", "--operation-ids", "--engine");
   app.add_flag("--counters", prints_counters, "Print every counter");
   app.add_option("--jobs", options.job_count, "Number of worker processes")
       ->check(CLI::Range(size_t{1}, kMaxJobCount))

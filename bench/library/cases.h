@@ -28,6 +28,7 @@ struct Settings {
   size_t collector_interval_s = 30;
   uint64_t buffer_limit_bytes = NodeOptions().buffer_limit_bytes;
   uint64_t chunk_bytes = PoolSettings().chunk_bytes;
+  std::string cache_directory;
   int duration_s = 30;
   bool reads_changes = false;
   bool lists_parts = false;
@@ -96,6 +97,10 @@ Result<Report> MeasureQuery(const Settings& settings);
 
 // Reads random ranges of a cached file of `part_bytes` on `concurrency` threads.
 Result<Report> MeasureCachedRanges(const Settings& settings);
+
+// Scans large parts on `concurrency` threads: from the store, and then twice from the disk cache,
+// the second time after a restart. Reports the rates beside that of plain reads of its files.
+Result<Report> MeasureDiskScan(const Settings& settings);
 
 // Times the encoding of a part on one core, without I/O, beside the SHA-256 of its files.
 Result<Report> MeasureEncoder(const Settings& settings);

@@ -14,7 +14,8 @@ int main(int argc, char** argv) {
       {"load", bench::MeasureLoad},           {"takeover", bench::MeasureTakeover},
       {"large", bench::MeasureLargeParts},    {"encode", bench::MeasureEncoder},
       {"idle", bench::MeasureIdleLatency},    {"query", bench::MeasureQuery},
-      {"cached", bench::MeasureCachedRanges}, {"reader", bench::MeasureReader}};
+      {"cached", bench::MeasureCachedRanges}, {"reader", bench::MeasureReader},
+      {"disk", bench::MeasureDiskScan}};
   std::string case_name;
   bench::Settings settings;
   CLI::App app("Benchmarks an embedded node on the pool that DEED_POOL names");
@@ -31,6 +32,7 @@ int main(int argc, char** argv) {
   app.add_option("--chunk-size", settings.chunk_bytes, "For `large` on a new pool, and `encode`")
       ->transform(CLI::AsSizeValue(false))
       ->check(CLI::PositiveNumber);
+  app.add_option("--cache-directory", settings.cache_directory, "For `disk`");
   app.add_option("--concurrency", settings.concurrency)->check(CLI::PositiveNumber);
   app.add_option("--writers", settings.writer_count)->check(CLI::PositiveNumber);
   app.add_option("--merge-sources", settings.merge_source_count, "0 only publishes");

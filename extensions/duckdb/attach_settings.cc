@@ -38,6 +38,8 @@ AttachSettings ParseAttachOptions(const std::string& pool_url, const AttachOptio
   const std::map<std::string, Field> fields = {
       {"background_merges", &settings.merges_in_background},
       {"buffer_limit", &node.buffer_limit_bytes},
+      {"cache_directory", &node.cache_directory},
+      {"cache_directory_limit", &node.cache_directory_limit_bytes},
       {"cache_limit", &node.cache_limit_bytes},
       {"create_pool", &node.creates_missing_pool},
       {"endpoint", &node.store.endpoint},

@@ -40,6 +40,8 @@ struct DeedNodeOptions {
   uint64_t buffer_limit_bytes;
   uint64_t gc_retention_ms;
   uint64_t open_timeout_ms;
+  const char* cache_directory;
+  uint64_t cache_directory_limit_bytes;
 };
 
 struct DeedAttribute {

@@ -113,6 +113,11 @@ struct NodeOptions {
   // memory snapshot, or cloned, can then lose commits. Turn it on only where no process is ever
   // restored or cloned. See journal/zonal-logs.md.
   bool allows_zonal_fallback = false;
+  // If set, the blocks that the node reads and writes are also cached in this directory, across
+  // restarts. One node at a time uses it. See docs/operations.md.
+  std::string cache_directory = {};
+  // Bound on the files in `cache_directory`. At least 16 MiB.
+  uint64_t cache_directory_limit_bytes = uint64_t{10} << 30;
 };
 
 }  // namespace deed

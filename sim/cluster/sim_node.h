@@ -61,6 +61,8 @@ class SimNode {
   // The remaining methods require a successful Start.
   NodeCore& core() { return *core_; }
   SimTransport& transport() { return *transport_; }
+  Uploader& uploader() { return *uploader_; }
+  ExtentReader& reader() { return reader_; }
 
   // Encodes `files` and starts their transfers. Waits `file_delay` after each file.
   Task<Result<Upload>> StageFiles(FileMap files, Duration file_delay = {});

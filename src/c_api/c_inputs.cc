@@ -165,6 +165,10 @@ Result<NodeOptions> ConvertNodeOptions(const DeedNodeOptions& input) {
   if (input.buffer_limit_bytes != 0) {
     options.buffer_limit_bytes = input.buffer_limit_bytes;
   }
+  options.cache_directory = ConvertString(input.cache_directory);
+  if (input.cache_directory_limit_bytes != 0) {
+    options.cache_directory_limit_bytes = input.cache_directory_limit_bytes;
+  }
   options.collector.retention = ConvertDuration(input.gc_retention_ms, options.collector.retention);
   options.open_timeout = ConvertDuration(input.open_timeout_ms);
   return options;

@@ -25,6 +25,8 @@ struct NodeArguments {
   std::string peer_listen;
   std::string peer_advertise;
   std::string zone;
+  std::string cache_directory;
+  uint64_t cache_directory_limit_bytes = NodeOptions().cache_directory_limit_bytes;
   CredentialArguments credentials;
   GatewayArguments gateway;
   NodeSettings settings;
@@ -56,6 +58,8 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
   node.peer_listen = arguments.peer_listen;
   node.peer_advertise = arguments.peer_advertise;
   node.zone = arguments.zone;
+  node.cache_directory = arguments.cache_directory;
+  node.cache_directory_limit_bytes = arguments.cache_directory_limit_bytes;
   node.buffer_limit_bytes = arguments.settings.buffer_limit_bytes;
   node.cache_limit_bytes = arguments.settings.cache_limit_bytes;
   node.catalog_limit_bytes = arguments.settings.catalog_limit_bytes;
@@ -183,6 +187,12 @@ void AddNodeCommand(Program& program) {
   AddTextOption(command, "--peer-advertise", arguments->peer_advertise, "HOST[:PORT]",
                 "Address that other nodes dial");
   AddTextOption(command, "--zone", arguments->zone, "NAME", "Availability zone of this machine");
+  CLI::Option* cache_directory = AddTextOption(
+      command, "--cache-directory", arguments->cache_directory, "DIR",
+      "Directory for a persistent cache of the blocks that the node reads and writes");
+  AddBytesOption(command, "--cache-directory-limit", arguments->cache_directory_limit_bytes,
+                 "Bound on the files in --cache-directory")
+      ->needs(cache_directory);
   arguments->credentials.AddOptions(command);
   arguments->gateway.AddOptions(command);
   arguments->settings.AddOptions(command);

@@ -31,6 +31,10 @@ constexpr uint64_t GetStoredSize(uint64_t content_size) {
   return content_size + GetBlockCount(content_size) * kChecksumBytes;
 }
 
+constexpr uint64_t GetContentSize(uint64_t stored_size) {
+  return stored_size - (stored_size + kStoredBlockBytes - 1) / kStoredBlockBytes * kChecksumBytes;
+}
+
 struct EncodedExtent {
   Sha256Digest hash{};
   uint64_t size = 0;  // Of the content.

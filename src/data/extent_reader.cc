@@ -12,6 +12,7 @@
 #include "base/errors.h"
 #include "data/cached_blocks.h"
 #include "data/damaged_blobs.h"
+#include "data/disk_cache.h"
 #include "deed/limits.h"
 #include "log/segment_copy.h"
 #include "runtime/offload.h"
@@ -161,7 +162,7 @@ Task<Result<MissingObjects>> ExtentReader::ReadRanges(std::vector<ExtentRead> re
     if (missing_objects.contains(request.object)) {
       co_return Status();
     }
-    const Status status = co_await CoalesceRequest(request, buffers, deadline);
+    const Status status = co_await ServeRequest(request, buffers, deadline);
     if (status.code() != StatusCode::kMissingObject) {
       co_return status;
     }
@@ -189,12 +190,26 @@ Task<Result<std::vector<std::string>>> ExtentReader::ReadExtents(std::vector<Loc
   const std::vector<RangeRequest> requests = PlanRequests(reads, kMaxBlocksPerRequest);
   DEED_CO_RETURN_IF_ERROR(
       co_await RunInParallel(runtime(), requests.size(), kMaxRequestsPerCall, [&](size_t index) {
-        return SendRequest(requests[index], buffers, /*cache=*/nullptr, deadline);
+        return SendRequest(requests[index], buffers, /*fills_caches=*/false, deadline);
       }));
   co_return co_await RunOnWorker(
       runtime(), [extents = std::move(extents), contents = std::move(*buffers.outputs)]() mutable {
         return VerifyHashes(extents, std::move(contents));
       });
+}
+
+Task<Status> ExtentReader::ServeRequest(RangeRequest& request, const ReadBuffers& buffers,
+                                        TimePoint deadline) {
+  if (disk_cache_ != nullptr) {
+    co_await disk_cache_->CopySlices(request, buffers.outputs, deadline);
+  }
+  if (!request.slices.empty()) {
+    DEED_CO_RETURN_IF_ERROR(co_await CoalesceRequest(request, buffers, deadline));
+  }
+  if (buffers.entry != nullptr) {
+    buffers.entry->RecordCompletion();
+  }
+  co_return Status();
 }
 
 // A request waits at most once, so the failure of another costs it one delay and never its result.
@@ -228,11 +243,7 @@ Task<Status> ExtentReader::CoalesceRequest(RangeRequest& request, const ReadBuff
   }
   // Only clients' reads come here, so a benchmark can take their cost out of that of writes.
   runtime().Count<"data.client_read_requests">();
-  Status status = co_await SendRequest(request, buffers, cache_, deadline);
-  if (status.ok() && buffers.entry != nullptr) {
-    buffers.entry->RecordCompletion();
-  }
-  co_return status;
+  co_return co_await SendRequest(request, buffers, /*fills_caches=*/true, deadline);
 }
 
 Task<Result<bool>> ExtentReader::WaitForPendingBlocks(const RangeRequest& request,
@@ -256,7 +267,7 @@ Task<Result<bool>> ExtentReader::WaitForPendingBlocks(const RangeRequest& reques
 }
 
 Task<Status> ExtentReader::SendRequest(const RangeRequest& request, const ReadBuffers& buffers,
-                                       std::shared_ptr<BlockCache> cache, TimePoint deadline) {
+                                       bool fills_caches, TimePoint deadline) {
   const uint64_t size = request.end - request.begin;
   const bool is_small = size <= max_small_reply_bytes_;
   // The minimum bounds the number of requests.
@@ -271,15 +282,28 @@ Task<Status> ExtentReader::SendRequest(const RangeRequest& request, const ReadBu
       .traffic_class = TrafficClass::kBulk,
       .download_progress = buffers.entry != nullptr ? buffers.entry->AddRequest() : nullptr};
   const bool is_segment = request.object.kind() == ObjectId::Kind::kSegment;
-  const ReplyDecoder decoder{std::move(cache), runtime().GetTime()};
+  const ReplyDecoder decoder{fills_caches ? cache_ : nullptr, runtime().GetTime()};
+  DiskCache* const disk_cache = fills_caches ? disk_cache_ : nullptr;
+  const auto record_download = [&, generation = disk_cache != nullptr
+                                                    ? disk_cache->generation()
+                                                    : std::nullopt](const Cord& bytes) {
+    runtime().Count<"data.downloaded_bytes">(size);
+    if (disk_cache != nullptr) {
+      disk_cache->InsertReply(request, bytes, generation);
+    }
+  };
   if (!is_small) {
     Result<GetReply> reply =
         co_await ReadVerified(pool_, get, [](const GetReply&) { return Status(); }, deadline);
     if (reply.ok()) {
+      const Cord retained_body = disk_cache != nullptr ? reply->body : Cord();
       auto decode = [decoder, slices = request.slices, body = std::move(reply->body),
                      owner = buffers.outputs] { return decoder.Decode(slices, body); };
       if ((co_await RunOnWorker(runtime(), std::move(decode))).ok()) {
-        runtime().Count<"data.downloaded_bytes">(size);
+        if (disk_cache != nullptr) {
+          co_await disk_cache->WaitForQueue(deadline);
+        }
+        record_download(retained_body);
         co_return Status();
       }
       // The read below tells a damaged reply from a damaged object.
@@ -295,13 +319,18 @@ Task<Status> ExtentReader::SendRequest(const RangeRequest& request, const ReadBu
     }
     return decoder.Decode(request.slices, candidate.body);
   };
-  Status status = (co_await ReadVerified(pool_, get, decode, deadline)).status();
+  const Result<GetReply> reply = co_await ReadVerified(pool_, get, decode, deadline);
+  Status status = reply.status();
+  Cord body = reply.ok() ? reply->body : Cord();
   if (is_segment && status.code() == StatusCode::kMissingObject) {
     const Result<Cord> copy = co_await ReadCopy(pool_, request.object, deadline);
-    status = copy.ok() ? decoder.Decode(request.slices, copy->Subcord(request.begin, size))
-                       : copy.status();
+    // A reference would keep the whole segment in the queue of the disk cache.
+    body = copy.ok() ? Cord(std::string(copy->Subcord(request.begin, size))) : Cord();
+    status = copy.ok() ? decoder.Decode(request.slices, body) : copy.status();
   }
-  runtime().Count<"data.downloaded_bytes">(status.ok() ? size : 0);
+  if (status.ok()) {
+    record_download(body);
+  }
   co_return status.code() == StatusCode::kMissingObject
       ? MakeError(StatusCode::kMissingObject, "{} does not exist", get.key)
       : status;

@@ -18,6 +18,7 @@
 namespace deed {
 
 class DamagedBlobs;
+class DiskCache;
 
 // Fails with kCorrupt unless `extent` lies within one of `spans` that names an object.
 Result<LocatedExtent> LocateExtent(const pb::Extent& extent,
@@ -69,7 +70,7 @@ class ExtentReader {
                                           TimePoint deadline);
 
   // Returns the content of each extent, and also verifies its SHA-256. The caller bounds the total
-  // size. ExtentBuilder restores the stored form. It bypasses the cache. Errors are those of
+  // size. ExtentBuilder restores the stored form. It bypasses the caches. Errors are those of
   // ReadRanges, and kMissingObject. `entry` is as in ReadBuffers.
   Task<Result<std::vector<std::string>>> ReadExtents(std::vector<LocatedExtent> extents,
                                                      TimePoint deadline,
@@ -81,26 +82,32 @@ class ExtentReader {
   // ReadRanges then uses and fills `cache`. Call it before the first read.
   void SetCache(std::shared_ptr<BlockCache> cache) { cache_ = std::move(cache); }
 
+  // The same for the blocks that the first cache lacks. `disk_cache` must outlive the reads.
+  void SetDiskCache(DiskCache& disk_cache) { disk_cache_ = &disk_cache; }
+
   // Reports the final status of a read, which tells a lost object from a collected one (S31).
   Status ReportDamage(Status status);
 
   Runtime& runtime() const { return pool_.runtime; }
 
  private:
+  // Serves `request` from the disk cache as far as possible, and coalesces the rest.
+  Task<Status> ServeRequest(RangeRequest& request, const ReadBuffers& buffers, TimePoint deadline);
   // Serves `request` from the cache if the running requests bring all its blocks, or else sends it.
   Task<Status> CoalesceRequest(RangeRequest& request, const ReadBuffers& buffers,
                                TimePoint deadline);
   // Waits for the running requests that have blocks of `request`, unless some block has none.
   // Returns false in that case.
   Task<Result<bool>> WaitForPendingBlocks(const RangeRequest& request, TimePoint deadline);
-  // Inserts the verified blocks into `cache`, unless it is null.
+  // Inserts the verified blocks into the caches if `fills_caches`.
   Task<Status> SendRequest(const RangeRequest& request, const ReadBuffers& buffers,
-                           std::shared_ptr<BlockCache> cache, TimePoint deadline);
+                           bool fills_caches, TimePoint deadline);
 
   PoolAccess& pool_;
   const uint64_t max_small_reply_bytes_;
   DamagedBlobs* damaged_blobs_ = nullptr;
   std::shared_ptr<BlockCache> cache_;
+  DiskCache* disk_cache_ = nullptr;
   // The blocks of the running requests. Each future is set when its request ends or is cancelled.
   absl::flat_hash_map<BlockKey, Future<bool>> pending_blocks_;
   // Small calls and requests have their own bounds, so that they never queue behind large ones.

@@ -39,6 +39,13 @@ std::vector<ObjectSlice> SplitReads(const std::vector<ExtentRead>& reads,
 
 }  // namespace
 
+void RangeRequest::ShrinkToSlices() {
+  if (!slices.empty()) {
+    begin = slices.front().GetBegin();
+    end = std::ranges::max(slices, {}, &ReadSlice::GetEnd).GetEnd();
+  }
+}
+
 std::vector<RangeRequest> PlanRequests(const std::vector<ExtentRead>& reads,
                                        uint64_t max_block_count) {
   std::vector<ObjectSlice> slices = SplitReads(reads, max_block_count);
@@ -92,10 +99,7 @@ void CopyCachedSlices(BlockCache& cache, RangeRequest& request, TimePoint now) {
     }
     return is_hit;
   });
-  if (!request.slices.empty()) {
-    request.begin = request.slices.front().GetBegin();
-    request.end = std::ranges::max(request.slices, {}, &ReadSlice::GetEnd).GetEnd();
-  }
+  request.ShrinkToSlices();
 }
 
 }  // namespace deed

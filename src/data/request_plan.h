@@ -37,6 +37,9 @@ struct ReadSlice {
 
 // Consecutive bytes of one object.
 struct RangeRequest {
+  // Call it after removing slices.
+  void ShrinkToSlices();
+
   ObjectId object;
   uint64_t begin = 0;
   uint64_t end = 0;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "data/disk_cache.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -27,6 +28,9 @@ void UploadSession::SetPart(FinishedPart part) {
   has_part_ = true;
   progress_.NotifyAll();
   if (auto* inline_part = std::get_if<InlinePart>(&part)) {
+    if (DiskCache* disk_cache = uploader_.disk_cache()) {
+      disk_cache->InsertInlinePart(inline_part->content, inline_part->bytes);
+    }
     result_.Set(StagedContent{std::move(inline_part->content), std::move(inline_part->bytes), {}});
   } else {
     transfers_.Spawn(SetFuture(StagePart(std::get<ObjectPart>(std::move(part))), result_));
@@ -78,6 +82,9 @@ Task<Status> UploadSession::StoreObject(UnhashedObject object, TransferQueue::En
   HashedObject hashed = co_await RunOnWorker(
       uploader_.runtime(),
       [extents = std::move(object.extents)]() mutable { return HashBlob(std::move(extents)); });
+  if (DiskCache* disk_cache = uploader_.disk_cache()) {
+    disk_cache->InsertObject(hashed);
+  }
   const auto [blob, is_new] = blobs_.try_emplace(hashed.layout.blob_hash.value());
   layouts_.resize(std::max<size_t>(layouts_.size(), object.index + 1));
   layouts_[object.index] = std::move(hashed.layout);

@@ -14,6 +14,8 @@
 
 namespace deed {
 
+class DiskCache;
+
 // A pack or a blob that has no key yet, because its generation is decided when it is uploaded.
 struct EncodedObject {
   std::optional<Sha256Digest> blob_hash;  // Unset for a pack.
@@ -43,6 +45,10 @@ class Uploader {
   // The same for a pack, whose caller may have waited for its `permit` to let it grow.
   Task<Result<HeldObject>> StorePack(EncodedObject object, std::optional<Permit> permit = {});
 
+  // The sessions insert their bytes into `disk_cache`, which must outlive their transfers.
+  void SetDiskCache(DiskCache& disk_cache) { disk_cache_ = &disk_cache; }
+  DiskCache* disk_cache() const { return disk_cache_; }  // May be null.
+
   Runtime& runtime() const { return pool_.runtime; }
   // It also has the node's streamed reads, which share their memory with the uploads.
   TransferQueue& transfers() { return transfers_; }
@@ -70,6 +76,7 @@ class Uploader {
 
   PoolAccess& pool_;
   ReferenceSource& references_;
+  DiskCache* disk_cache_ = nullptr;
   Semaphore object_slots_;
   TransferQueue transfers_;
   std::map<Sha256Digest, BlobState> blobs_;

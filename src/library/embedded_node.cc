@@ -4,6 +4,7 @@
 #include <sys/random.h>
 
 #include <ctime>
+#include <filesystem>
 #include <tuple>
 
 #include "base/errors.h"
@@ -20,6 +21,8 @@ namespace {
 
 constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kCloseTimeout = 5s;
+// For opening and for closing. A slower disk delays neither.
+constexpr Duration kDiskCacheTimeout = 2s;
 constexpr Duration kSecretReadTimeout = 10s;
 // Rounds, and the polling for their epochs, cost store requests even on an idle node.
 constexpr std::chrono::milliseconds kMinCollectorInterval = 100ms;
@@ -109,7 +112,16 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadlin
                      EncoderOptions::ForPool(opened.settings), GetCacheOptions(options)});
   node.clients =
       std::make_unique<ClientRegistry>(*loop_, node.service->account()->budget, node.pool.cpu_load);
-  co_return co_await node.core->Start(deadline + opened.probe_transfer_time);
+  DEED_CO_RETURN_IF_ERROR(co_await node.core->Start(deadline + opened.probe_transfer_time));
+  if (!options.cache_directory.empty()) {
+    // The program may change its working directory.
+    std::error_code error;
+    const std::string directory = std::filesystem::absolute(options.cache_directory, error);
+    co_await node.service->OpenDiskCache(error ? options.cache_directory : directory,
+                                         options.cache_directory_limit_bytes,
+                                         loop_->GetTime() + kDiskCacheTimeout);
+  }
+  co_return Status();
 }
 
 Task<> EmbeddedNode::CloseComponents() {
@@ -118,6 +130,7 @@ Task<> EmbeddedNode::CloseComponents() {
     service().CloseWriters();
     co_await components_->core->HandOverNamespaces(loop_->GetTime() + kHandoverTimeout);
     co_await components_->core->Close(loop_->GetTime() + kCloseTimeout);
+    co_await service().CloseDiskCache(loop_->GetTime() + kDiskCacheTimeout);
   }
   co_await calls_->FinishCalls(*loop_, kCloseTimeout);
   components_.reset();

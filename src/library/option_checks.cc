@@ -49,6 +49,9 @@ Status CheckOptions(const NodeOptions& options) {
       CheckOption("buffer_limit_bytes", options.buffer_limit_bytes, 1, kMaxBufferLimitBytes));
   DEED_RETURN_IF_ERROR(
       CheckOption("cache_limit_bytes", options.cache_limit_bytes, 0, kMaxBufferLimitBytes));
+  DEED_RETURN_IF_ERROR(CheckOption("cache_directory_limit_bytes",
+                                   options.cache_directory_limit_bytes, uint64_t{16} << 20,
+                                   kMaxBufferLimitBytes));
   DEED_RETURN_IF_ERROR(CheckOption("catalog_limit_bytes", options.catalog_limit_bytes,
                                    uint64_t{16} << 10, kMaxBufferLimitBytes));
   DEED_RETURN_IF_ERROR(CheckOption("max_shard_count", options.max_shard_count, 1, kMaxShardCount));

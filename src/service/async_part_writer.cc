@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/errors.h"
+#include "data/disk_cache.h"
 #include "deed/limits.h"
 
 namespace deed {
@@ -33,6 +34,9 @@ class BufferedUpload final : public StagedUpload {
     if (transfer_) {
       co_return co_await transfer_->GetSession().WaitForContent(deadline);
     }
+    if (!std::exchange(is_cached_, true) && area_->disk_cache() != nullptr) {
+      area_->disk_cache()->InsertInlinePart(inline_content_.content, inline_content_.inline_bytes);
+    }
     co_return &inline_content_;
   }
 
@@ -48,6 +52,7 @@ class BufferedUpload final : public StagedUpload {
   std::shared_ptr<Transfer> transfer_;
   MemoryReservation memory_;
   StagedContent inline_content_;
+  bool is_cached_ = false;
 };
 
 StagedUpload* FindUpload(const Mutation& mutation) {

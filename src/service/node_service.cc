@@ -8,12 +8,14 @@
 #include "attempt/store_controller.h"
 #include "base/errors.h"
 #include "base/names.h"
+#include "data/disk_cache.h"
 #include "data/part_locations.h"
 #include "deed/limits.h"
 #include "gc/control.h"
 #include "node/node_core.h"
 #include "runtime/caller.h"
 #include "runtime/combinators.h"
+#include "runtime/local_cache_disk.h"
 #include "runtime/timeout.h"
 
 namespace deed {
@@ -58,6 +60,7 @@ NodeService::NodeService(PoolAccess& pool, NodeCore& core, ExtentReader& reader,
       core_(core),
       reader_(reader),
       mode_(options.mode),
+      handle_(handle),
       account_(std::make_shared<MemoryAccount>(
           std::make_shared<MemoryBudget>(options.buffer_limit_bytes, handle))),
       uploader_(pool, core.GetReferenceSource()),
@@ -71,6 +74,21 @@ NodeService::NodeService(PoolAccess& pool, NodeCore& core, ExtentReader& reader,
 }
 
 NodeService::~NodeService() { staging_area_->Detach(); }
+
+Task<> NodeService::OpenDiskCache(std::string directory, uint64_t limit_bytes, TimePoint deadline) {
+  disk_cache_ = std::make_unique<DiskCache>(
+      pool_, CreateLocalCacheDisk(std::move(directory)), CreateDiskThreads(handle_),
+      DiskCacheOptions{limit_bytes, core_.GetOptions().collector.erasure_period}, blocks_);
+  reader_.SetDiskCache(*disk_cache_);
+  uploader_.SetDiskCache(*disk_cache_);
+  co_await disk_cache_->Start(deadline);
+}
+
+Task<> NodeService::CloseDiskCache(TimePoint deadline) {
+  if (disk_cache_ != nullptr) {
+    co_await disk_cache_->Close(deadline);
+  }
+}
 
 TimePoint NodeService::GetDeadline(std::chrono::milliseconds timeout) const {
   return runtime().GetTime() + ClampTimeout(timeout);

@@ -22,6 +22,7 @@
 namespace deed {
 
 class Caller;
+class DiskCache;
 
 // What happens to an operation whose caller receives kUnresolved.
 enum class UnresolvedPolicy : uint8_t {
@@ -56,6 +57,11 @@ class NodeService {
 
   // Fails the writers, and the commits that wait for unfinished transfers.
   void CloseWriters() { staging_area_->Close(); }
+
+  // Makes reads and uploads use a disk cache in `directory`. Waits for its index until `deadline`.
+  Task<> OpenDiskCache(std::string directory, uint64_t limit_bytes, TimePoint deadline);
+  // Writes its queue, and unlocks its directory.
+  Task<> CloseDiskCache(TimePoint deadline);
 
   // These two are thread-safe.
   OperationId CreateOperationId();
@@ -151,12 +157,14 @@ class NodeService {
   NodeCore& core_;
   ExtentReader& reader_;
   const NodeMode mode_;
+  const std::shared_ptr<RuntimeHandle> handle_;
   const std::shared_ptr<MemoryAccount> account_;
   Uploader uploader_;
   const std::shared_ptr<StagingArea> staging_area_;
   PartCache parts_;
   size_t total_window_size_ = 0;
-  std::shared_ptr<BlockCache> blocks_;  // Null if the cache is disabled.
+  std::shared_ptr<BlockCache> blocks_;     // Null if the cache is disabled.
+  std::unique_ptr<DiskCache> disk_cache_;  // Likewise.
   TaskScope cache_tasks_{pool_.runtime};
   TaskScope abort_tasks_{pool_.runtime};
 };

@@ -70,6 +70,8 @@ class StagingArea {
 
   // On the node's thread, before Detach.
   TransferQueue& transfers() const { return uploader_->transfers(); }
+  // On the node's thread. May be null.
+  DiskCache* disk_cache() const { return uploader_ != nullptr ? uploader_->disk_cache() : nullptr; }
 
   // Fails after Close, and in a forked child. Thread-safe.
   Status CheckIsOpen() const;
