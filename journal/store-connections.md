@@ -40,3 +40,19 @@ Publish p99 with three nodes, while `getaddrinfo` misbehaves:
 | All fail for 15 s | 10,128 ms | 214 ms |
 
 The gains of the reuse after a 412 and of TLS resumption were not measured by themselves.
+
+## Handshakes on the fleet
+
+On the standard fleet, whose machines lack CPU time, handshakes took 14% of the nodes' CPU time. The nodes opened 800 to 1,900 store connections and 1,000 peer connections
+a second. Each stall of a machine causes a burst of requests, and the connections of the last burst had expired after 4 s. A request waited 91 ms at the median for its new connection.
+
+| Option | Verdict |
+|---|---|
+| Use the oldest idle connection once it is 2 s old, for a minute after the pool has grown | Chosen. It sends no further request. |
+| Always use the oldest idle connection | A pool would never shrink, and every large upload would start with a small congestion window. |
+| Give a call the first connection that becomes free during its handshake | Not built: each later arrival would then start another handshake. |
+| Select X25519 in the code | Those hosts' OpenSSL configuration prefers P-384, which takes 0.74 ms instead of 0.03. That choice belongs to the host's administrator, so the node keeps following it. |
+| One peer connection for both directions | Not built. It would halve the 90,000 handshakes of a full mesh, which happen once. |
+
+The peer connections were first blamed on the witnesses of a takeover, and then on gossip. Both guesses were wrong: the workload reads at random nodes, so the mesh simply fills
+during the first minute. Its keepalives, every 4 s on 90,000 connections, now start after 45 s. With the old values, one lost probe also closed a connection.

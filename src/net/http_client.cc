@@ -18,6 +18,9 @@ namespace {
 
 // S3 closes an idle connection after about 5 s. Closing first avoids a race with the next request.
 constexpr Duration kMaxIdleTime = 4s;
+// Bursts recur, and a handshake costs as much CPU time as ten requests. So for this long after a
+// pool has grown, its requests keep all its connections from expiring.
+constexpr Duration kPeakLifetime = 60s;
 // An abandoned request that only awaits its response costs nothing, unlike one that transfers
 // bytes.
 constexpr Duration kMaxAbandonedWaitTime = 10s;
@@ -196,16 +199,25 @@ class ConnectionPool {
     }
   }
 
-  // Prefers the most recently used connection, so that surplus connections expire.
+  // Prefers the most recently used connection, so that surplus connections expire, unless one that
+  // a recent peak needed is about to expire.
+  std::deque<Spare>::iterator SelectIdleSpare() {
+    const auto is_available = [](const Spare& spare) { return spare.connection->IsAvailable(); };
+    const TimePoint now = origin_.loop.GetTime();
+    const auto oldest = std::ranges::find_if(idle_spares_, is_available);
+    if (oldest == idle_spares_.end() ||
+        (now < peak_end_time_ && now - oldest->release_time >= kMaxIdleTime / 2)) {
+      return oldest;
+    }
+    return std::prev(std::find_if(idle_spares_.rbegin(), idle_spares_.rend(), is_available).base());
+  }
+
   std::unique_ptr<HttpClientConnection> TakeIdleConnection() {
     ReportOverdueExchanges();
     CollectEndedSpares();
-    for (auto position = idle_spares_.end(); position != idle_spares_.begin();) {
-      if (!(--position)->connection->IsAvailable()) {
-        continue;
-      }
-      std::unique_ptr<HttpClientConnection> connection = std::move(position->connection);
-      position = idle_spares_.erase(position);
+    for (auto spare = SelectIdleSpare(); spare != idle_spares_.end(); spare = SelectIdleSpare()) {
+      std::unique_ptr<HttpClientConnection> connection = std::move(spare->connection);
+      idle_spares_.erase(spare);
       connection->CloseIfStale();
       if (!connection->IsClosed()) {
         return connection;
@@ -223,9 +235,9 @@ class ConnectionPool {
         origin_.abandoned_end_count) {
       return;
     }
-    for (Spare& spare : std::views::reverse(busy_spares_)) {
+    for (Spare& spare : busy_spares_) {
       if (!spare.connection->IsBusy()) {
-        idle_spares_.push_front(std::move(spare));
+        idle_spares_.push_back({std::move(spare.connection), origin_.loop.GetTime()});
       }
     }
     std::erase_if(busy_spares_, [](const Spare& spare) { return spare.connection == nullptr; });
@@ -265,6 +277,7 @@ class ConnectionPool {
 
   void CreateConnection(Call& call) {
     call.connection = std::make_unique<HttpClientConnection>(origin_);
+    peak_end_time_ = origin_.loop.GetTime() + kPeakLifetime;
     call.is_handshake_counted = origin_.tls_context != nullptr;
     handshake_count_ += call.is_handshake_counted ? 1 : 0;
   }
@@ -302,10 +315,11 @@ class ConnectionPool {
   size_t handshake_count_ = 0;
   size_t used_slot_count_ = 0;
   TimePoint next_eviction_time_ = TimePoint::min();
+  TimePoint peak_end_time_ = TimePoint::min();
   bool is_closed_ = false;
   boost::intrusive::list<Call, VariableTimeSize> waiting_calls_;
   boost::intrusive::list<Call, VariableTimeSize> running_calls_;
-  std::deque<Spare> idle_spares_;
+  std::deque<Spare> idle_spares_;  // In the order of their release.
   std::deque<Spare> busy_spares_;  // Those whose exchange ran at `collected_end_count_`.
   uint64_t collected_end_count_ = 0;
   TaskScope sweeper_;

@@ -274,6 +274,40 @@ TEST_F(HttpClientTest, OverloadOpensFewConnectionsAndReusesThoseOfAbandonedReque
   RunTest(test, {.max_connection_count = kConnectionCount});
 }
 
+TEST_F(HttpClientTest, SequentialRequestsKeepTheConnectionsOfARecentBurst) {
+  constexpr size_t kBurstSize = 4;
+  RunTest([&]() -> Task<> {
+    TaskScope server(loop_);
+    const auto respond = [&](std::unique_ptr<Stream> stream) -> Task<> {
+      while ((co_await stream->Write(Cord(kOkResponse))).ok() &&
+             !(co_await ReadText(*stream, "\r\n\r\n")).empty()) {
+      }
+    };
+    const auto accept = [&]() -> Task<> {
+      while (true) {
+        server.Spawn(respond(co_await AcceptRequest()));
+      }
+    };
+    const auto send_requests = [&](size_t count) -> Task<> {
+      std::vector<Future<Result<HttpResponse>>> responses(count);
+      std::ranges::generate(responses, [&] { return StartSend(); });
+      for (const auto& response : responses) {
+        EXPECT_TRUE((co_await response.Take()).ok());
+      }
+    };
+    server.Spawn(accept());
+    co_await send_requests(kBurstSize);
+    // Longer than an unused connection stays open.
+    for (const TimePoint end_time = loop_.GetTime() + 5s; loop_.GetTime() < end_time;) {
+      co_await send_requests(1);
+      co_await Sleep(loop_, 10ms);
+    }
+    co_await send_requests(kBurstSize);
+    EXPECT_EQ(GetCounter(loop_, "net.http_connection_opened"), kBurstSize);
+    server.CancelAll();
+  });
+}
+
 TEST_F(HttpClientTest, DeadlineAndDestructionFailRunningAndWaitingCalls) {
   const auto test = [&]() -> Task<> {
     const auto running = StartSend();
