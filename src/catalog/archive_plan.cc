@@ -77,7 +77,7 @@ RunCompaction PlanRunCompaction(const ReceiptRunList& runs, uint64_t future_time
     compaction.future_runs.clear();
   }
   for (auto& [range, group] : key_runs) {
-    // The newest keep their fingerprints, with which a late first try needs no read.
+    // The newest keep their filters, with which a late first try needs no read.
     if (std::get<0>(range) == 0) {
       group.resize(group.size() - std::min(group.size(), options.merge_width));
     }

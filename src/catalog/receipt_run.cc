@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "format/envelope.h"
 #include "runtime/hash.h"
+#include "sorted/bloom_filter.h"
 
 namespace deed {
 namespace {
@@ -43,8 +44,8 @@ OperationId ExchangeHalves(OperationId id) {
   return id;
 }
 
-uint32_t ComputeFingerprint(const pb::ReceiptRun& run, const OperationId& entry) {
-  return ComputeCrc32c(
+uint64_t HashRunEntry(const pb::ReceiptRun& run, const OperationId& entry) {
+  return HashFilterKey(
       ViewBytes(entry.bytes).substr(0, run.has_keys() ? kDigestBytes : kOperationIdBytes));
 }
 
@@ -72,8 +73,7 @@ Status DecodeRunRange(const pb::ReceiptRun& run, std::string_view bytes,
   if (ends.empty() || ends[0] == 0 || *ends.rbegin() != GetIndexRange(run).offset ||
       std::ranges::adjacent_find(ends, std::greater_equal()) != ends.end() ||
       index.block_crc32cs_size() != ends.size() ||
-      index.last_ids().size() != ends.size() * kOperationIdBytes ||
-      !std::ranges::is_sorted(index.fingerprints())) {
+      index.last_ids().size() != ends.size() * kOperationIdBytes) {
     return MakeError(StatusCode::kCorrupt, "corrupt index of a receipt run with {} blocks",
                      ends.size());
   }
@@ -104,8 +104,7 @@ Result<std::vector<ReceiptBlockPointer>> DecodeReceiptRun(const pb::ReceiptRun& 
 std::optional<RunRange> FindBlockRange(const pb::ReceiptRun& run, const pb::ReceiptRunIndex& index,
                                        const OperationId& id) {
   const OperationId entry = run.has_keys() ? GetFirstKeyEntry(id) : id;
-  if (!index.fingerprints().empty() &&
-      !std::ranges::binary_search(index.fingerprints(), ComputeFingerprint(run, entry))) {
+  if (!MayContainHash(index.filter(), HashRunEntry(run, entry))) {
     return std::nullopt;
   }
   const auto block_index = static_cast<int>(CountIdsBelow(index.last_ids(), entry));

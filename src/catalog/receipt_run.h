@@ -23,7 +23,7 @@ std::optional<uint64_t> GetStoredKeyDigest(const OperationId& id);
 OperationId ExchangeHalves(OperationId id);
 
 // `entry` is an id as a block of the run holds it.
-uint32_t ComputeFingerprint(const pb::ReceiptRun& run, const OperationId& entry);
+uint64_t HashRunEntry(const pb::ReceiptRun& run, const OperationId& entry);
 
 // Returns the key of the object that holds `run`, which a ReceiptRunList has accepted.
 std::string GetRunKey(const pb::ReceiptRun& run);

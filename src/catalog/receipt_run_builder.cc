@@ -12,6 +12,7 @@
 #include "catalog/receipt_run.h"
 #include "format/wire.h"
 #include "runtime/hash.h"
+#include "sorted/bloom_filter.h"
 
 namespace deed {
 namespace {
@@ -19,6 +20,7 @@ namespace {
 using KeyRange = pb::ReceiptRun::KeyRange;
 
 constexpr size_t kMaxGapCount = 15;
+constexpr size_t kFilterBitsPerId = 24;  // One of 100,000 absent ids passes.
 // A digest starts with the two bits of the UUID variant.
 constexpr uint64_t kMinDigest = uint64_t{2} << 62;
 constexpr uint64_t kMaxDigest = (uint64_t{3} << 62) - 1;
@@ -43,7 +45,9 @@ class RunEncoder {
 
   BuiltReceiptRun Finish() && {
     DEED_CHECK(size() > 0);
-    std::ranges::sort(*index_.mutable_fingerprints());
+    if (!hashes_.empty()) {
+      index_.set_filter(BuildBloomFilter(hashes_, kFilterBitsPerId));
+    }
     const std::string index_bytes = index_.SerializeAsString();
     built_.bytes += index_bytes;
     built_.run.mutable_span()->set_size(size());
@@ -61,14 +65,15 @@ class RunEncoder {
     const uint64_t time_ms = (run.has_keys() ? ExchangeHalves(entry) : entry).GetTimestampMs();
     min_time_ms_ = std::min(min_time_ms_, time_ms);
     run.set_max_time_ms(std::max(run.max_time_ms(), time_ms));
-    // Merged key runs are too many to be cached, and a block is smaller than the fingerprints.
+    // Merged key runs are too many to be cached, and a block is smaller than the filter.
     if (run.keys().level() == 0) {
-      index_.add_fingerprints(ComputeFingerprint(run, entry));
+      hashes_.push_back(HashRunEntry(run, entry));
     }
   }
 
   BuiltReceiptRun built_;
   pb::ReceiptRunIndex index_;
+  std::vector<uint64_t> hashes_;
   uint64_t min_time_ms_ = UINT64_MAX;
 };
 

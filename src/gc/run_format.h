@@ -1,7 +1,6 @@
 // The encoding of a run. Its payload is a sequence of entries in key order:
 //
-//   size of the prefix shared with the previous key (1) | size of the rest (1) | the rest |
-//   count, referenced bytes, object size (zigzag varints)
+//   the key, as in sorted/key_codec.h | count, referenced bytes, object size (zigzag varints)
 //
 // The first entry of a block shares no prefix, so decoding can start at any block.
 #pragma once
@@ -63,7 +62,7 @@ class RunBuilder {
   const bool has_filter_;
   BuiltRun open_run_;
   pb::RunMetadata::Block* open_block_ = nullptr;
-  std::vector<uint32_t> blob_hashes_;
+  std::vector<uint64_t> blob_hashes_;
   std::string last_key_;
   std::vector<BuiltRun> completed_runs_;
 };

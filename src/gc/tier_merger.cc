@@ -6,6 +6,7 @@
 #include "gc/index_root.h"
 #include "gc/run_format.h"
 #include "runtime/combinators.h"
+#include "sorted/merging_cursor.h"
 
 namespace deed {
 namespace {
@@ -15,92 +16,100 @@ constexpr size_t kMaxRunsPerRead = 8;
 
 }  // namespace
 
-struct TierMerger::Input {
-  const std::string& key() const { return cursor.entry().object_id; }
+// It lacks a block while its `source` has further bytes.
+struct TierMerger::Input final : EntryCursor {
+  Input(size_t input_group, Source* input_source) : group(input_group), source(input_source) {}
 
-  // Moves to the next entry that its run's `lower_bound` includes. Returns false if there is none
-  // in memory.
-  Result<bool> Advance() {
-    while (!cursor.Advance()) {
+  // The merger seeks only once, and the `lower_bound` of each run has the effect of `key`.
+  CursorState Seek(std::string_view /*key*/) override { return Advance(); }
+
+  CursorState Advance() override {
+    while (!is_closed && !cursor.Advance()) {
       if (cursor.is_malformed()) {
-        return MakeMalformedRunError(piece.run);
+        return CursorState::kMissingBlock;
       }
       if (pieces.empty()) {
-        return false;
+        is_waiting = source != nullptr;
+        piece = {};
+        return is_waiting ? CursorState::kMissingBlock : CursorState::kAtEnd;
       }
       piece = std::move(pieces.front());
       pieces.pop_front();
       cursor.Continue(*piece.bytes);
       cursor.SkipBelow(piece.run.lower_bound());
     }
-    return true;
+    return is_closed ? CursorState::kAtEnd : CursorState::kAtEntry;
   }
 
-  size_t group = 0;
-  Source* source = nullptr;  // Null once nothing remains to be read. A worker does not follow it.
-  std::deque<Piece> pieces = {};
-  Piece piece = {};
-  RunCursor cursor{};
+  std::string_view GetKey() const override { return cursor.entry().object_id; }
+  std::string_view GetValue() const override { return {}; }  // `cursor` has decoded it.
+
+  const size_t group;
+  Source* source;  // Null once nothing remains to be read. A worker does not follow it.
+  bool is_waiting = source != nullptr;
+  bool is_closed = false;
+  std::deque<Piece> pieces;
+  Piece piece;
+  RunCursor cursor;
 };
 
 // The part of the merger that a worker thread uses.
-struct TierMerger::Heap {
-  static bool IsAfter(const Input* a, const Input* b) { return a->key() > b->key(); }
-
-  Status Push(Input* input) {
-    DEED_ASSIGN_OR_RETURN(const bool has_entry, input->Advance());
-    if (has_entry) {
-      ready.push_back(input);
-      std::ranges::push_heap(ready, IsAfter);
-    } else if (input->source != nullptr) {
-      waiting.push_back(input);
-    } else {
-      input->piece = {};
-    }
-    return {};
-  }
-
+struct TierMerger::Batcher {
   // Merges until the batch is full or an input needs more bytes.
   Status Merge() {
-    for (Input* input : std::exchange(waiting, {})) {
-      DEED_RETURN_IF_ERROR(Push(input));
+    while (batch.size() < kBatchEntryCount) {
+      const CursorState state = merged ? merged->Advance() : Start();
+      if (state != CursorState::kAtEntry) {
+        is_at_end = state == CursorState::kAtEnd;
+        break;
+      }
+      AddEntry(*merged);
     }
-    while (waiting.empty() && !ready.empty() && batch.size() < kBatchEntryCount) {
-      MergedEntry& entry = batch.emplace_back(ready.front()->key());
-      while (!ready.empty() && ready.front()->key() == entry.object_id) {
-        std::ranges::pop_heap(ready, IsAfter);
-        Input* input = ready.back();
-        ready.pop_back();
-        Accumulate(input->cursor.entry().value, entry.sums.at(input->group));
-        DEED_RETURN_IF_ERROR(Push(input));
+    const auto malformed = std::ranges::find_if(
+        inputs, [](const Input& input) { return input.cursor.is_malformed(); });
+    return malformed == inputs.end() ? Status() : MakeMalformedRunError(malformed->piece.run);
+  }
+
+  CursorState Start() {
+    std::vector<EntryCursor*> cursors;
+    for (Input& input : inputs) {
+      cursors.push_back(&input);
+    }
+    return merged.emplace(std::move(cursors)).Seek("");
+  }
+
+  // A closed input still has the entry at which it was.
+  void AddEntry(const MergingCursor& cursor) {
+    MergedEntry* entry = nullptr;
+    for (const size_t index : cursor.input_indexes()) {
+      if (const Input& input = inputs[index]; !input.is_closed) {
+        entry = entry != nullptr ? entry : &batch.emplace_back(std::string(input.GetKey()));
+        Accumulate(input.cursor.entry().value, entry->sums.at(input.group));
       }
     }
-    return {};
   }
 
   std::deque<Input> inputs;
-  std::vector<Input*> ready;
-  std::vector<Input*> waiting;
+  std::optional<MergingCursor> merged;
   std::vector<MergedEntry> batch;
+  bool is_at_end = false;
 };
 
 TierMerger::TierMerger(RunCache& cache, size_t buffer_bytes)
     : cache_(cache),
       buffer_bytes_(buffer_bytes),
-      heap_(std::make_shared<Heap>()),
+      batcher_(std::make_shared<Batcher>()),
       reads_(cache.runtime()) {}
 
 void TierMerger::AddTier(size_t group, pb::Tier tier, bool is_optional) {
   if (!tier.runs().empty()) {
     Source& source = sources_.emplace_back(std::move(tier), is_optional);
-    heap_->waiting.push_back(&heap_->inputs.emplace_back(group, &source));
+    batcher_->inputs.emplace_back(group, &source);
   }
 }
 
 void TierMerger::AddChunk(size_t group, Chunk chunk) {
-  Input& input = heap_->inputs.emplace_back(group);
-  input.pieces.push_back({{}, std::move(chunk)});
-  heap_->waiting.push_back(&input);
+  batcher_->inputs.emplace_back(group, nullptr).pieces.push_back({{}, std::move(chunk)});
 }
 
 void TierMerger::SkipBelow(const std::string& key) {
@@ -113,37 +122,36 @@ void TierMerger::SkipBelow(const std::string& key) {
       runs[0].set_lower_bound(key);
     }
   }
-  std::erase_if(heap_->waiting, [](const Input* input) {
-    return input->source != nullptr && input->source->tier.runs().empty();
-  });
 }
 
 void TierMerger::CloseGroup(size_t group) {
-  const auto is_closed = [group](const Input* input) { return input->group == group; };
-  std::erase_if(heap_->waiting, is_closed);
-  std::erase_if(heap_->ready, is_closed);
-  std::ranges::make_heap(heap_->ready, Heap::IsAfter);
+  for (Input& input : batcher_->inputs) {
+    input.is_closed = input.is_closed || input.group == group;
+  }
 }
 
 Task<Result<std::vector<MergedEntry>>> TierMerger::ReadBatch(TimePoint deadline) {
-  while (heap_->batch.size() < kBatchEntryCount &&
-         !(heap_->ready.empty() && heap_->waiting.empty())) {
+  while (batcher_->batch.size() < kBatchEntryCount && !batcher_->is_at_end &&
+         !batcher_->inputs.empty()) {
     DEED_CO_RETURN_IF_ERROR(co_await Refill(deadline));
-    const auto merge = [heap = heap_] { return heap->Merge(); };
+    const auto merge = [batcher = batcher_] { return batcher->Merge(); };
     DEED_CO_RETURN_IF_ERROR(co_await RunOnWorker(cache_.runtime(), merge));
   }
-  co_return std::exchange(heap_->batch, {});
+  co_return std::exchange(batcher_->batch, {});
 }
 
 Task<Status> TierMerger::Refill(TimePoint deadline) {
-  for (const Input* input : heap_->waiting) {
-    if (input->source != nullptr) {
-      StartRead(*input->source, deadline);
+  std::vector<Input*> waiting_inputs;
+  for (Input& input : batcher_->inputs) {
+    if (std::exchange(input.is_waiting, false) && !input.is_closed) {
+      waiting_inputs.push_back(&input);
+      StartRead(*input.source, deadline);
     }
   }
-  for (Input* input : heap_->waiting) {
+  for (Input* input : waiting_inputs) {
     Source* source = input->source;
-    if (source == nullptr || !source->next_pieces) {
+    if (!source->next_pieces) {  // SkipBelow has removed all its runs.
+      input->source = nullptr;
       continue;
     }
     Pieces pieces = co_await source->next_pieces->Take();

@@ -51,7 +51,7 @@ class TierMerger {
   };
   using Pieces = Result<std::vector<Piece>>;
   struct Input;
-  struct Heap;
+  struct Batcher;
   struct Source {
     pb::Tier tier;
     bool is_optional = false;
@@ -70,7 +70,7 @@ class TierMerger {
   RunCache& cache_;
   const size_t buffer_bytes_;
   std::deque<Source> sources_;
-  std::shared_ptr<Heap> heap_;
+  std::shared_ptr<Batcher> batcher_;
   Status skipped_error_;
   TaskScope reads_;
 };

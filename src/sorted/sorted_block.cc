@@ -5,7 +5,7 @@
 #include "base/errors.h"
 #include "format/compression.h"
 #include "format/size_limits.h"
-#include "sorted/byte_codec.h"
+#include "sorted/key_codec.h"
 
 namespace deed {
 namespace {
@@ -34,15 +34,11 @@ bool SortedBlock::ParseEntries() {
   ByteDecoder decoder(bytes_);
   std::string key;
   while (!decoder.IsAtEnd()) {
-    const uint64_t shared_size = decoder.ReadUnsigned();
-    const std::string_view suffix = decoder.ReadSized();
+    const bool is_rising = ReadKey(decoder, key) || entries_.empty();
     const std::string_view value = decoder.ReadSized();
-    if (decoder.is_malformed() || shared_size > key.size() || keys_.size() > kMaxMessageBytes ||
-        (!entries_.empty() && suffix <= std::string_view(key).substr(shared_size))) {
+    if (decoder.is_malformed() || !is_rising || keys_.size() > kMaxMessageBytes) {
       return false;
     }
-    key.resize(shared_size);
-    key += suffix;
     entries_.push_back({static_cast<uint32_t>(keys_.size()), static_cast<uint32_t>(key.size()),
                         static_cast<uint32_t>(value.data() - bytes_.data()),
                         static_cast<uint32_t>(value.size())});
@@ -61,13 +57,8 @@ size_t SortedBlock::GetMemoryBytes() const {
 }
 
 void SortedBlockBuilder::Add(std::string_view key, std::string_view value) {
-  size_t shared_size = 0;
-  if (!bytes_.empty()) {
-    DEED_CHECK(key > last_key_);
-    shared_size = std::ranges::mismatch(key, last_key_).in1 - key.begin();
-  }
-  AppendUnsigned(shared_size, bytes_);
-  AppendSized(key.substr(shared_size), bytes_);
+  DEED_CHECK(bytes_.empty() || key > last_key_);
+  AppendKey(bytes_.empty() ? std::string_view() : last_key_, key, bytes_);
   AppendSized(value, bytes_);
   last_key_ = key;
 }
