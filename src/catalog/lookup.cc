@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/errors.h"
+#include "catalog/file_list.h"
 #include "catalog/queries.h"
 #include "catalog/version.h"
 #include "runtime/hash.h"
@@ -52,7 +53,7 @@ pb::Reply AnswerLookup(const NamespaceState& state, const ShardControl& control,
       result.set_kind(pb::LookupResult::ABSENT);
     } else if (IsKnown(*part, entry)) {
       result.set_kind(pb::LookupResult::KNOWN);
-    } else if (part->bytes().size() <= lookup.max_part_bytes()) {
+    } else if (GetPlainBytes(*part) <= lookup.max_part_bytes()) {
       result.set_kind(pb::LookupResult::PART);
       result.set_part(std::string(part->bytes()));
     }

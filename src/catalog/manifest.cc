@@ -8,8 +8,8 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/file_list.h"
 #include "deed/limits.h"
-#include "format/envelope.h"
 #include "runtime/hash.h"
 
 namespace deed {
@@ -120,7 +120,7 @@ Result<pb::Content> BuildContent(pb::FileList files, const std::vector<pb::Span>
                      content.size(), kMaxPartBytes);
   }
   content.set_manifest_id(ComputeManifestId(files, kAmbiguityFlag));
-  content.set_files(files.SerializeAsString());
+  content.set_files(EncodeFileList(files));
   return content;
 }
 
@@ -129,8 +129,7 @@ std::string ComputeLegacyManifestId(const pb::FileList& files) {
 }
 
 Result<pb::FileList> DecodeFiles(const pb::Content& content) {
-  pb::FileList files;
-  DEED_RETURN_IF_ERROR(ParseMessage(content.files(), files));
+  DEED_ASSIGN_OR_RETURN(pb::FileList files, DecodeFileList(content.files()));
   for (const pb::File& file : files.files()) {
     for (const pb::Extent& extent : file.extents()) {
       if (extent.span_index() >= static_cast<uint32_t>(content.spans_size())) {

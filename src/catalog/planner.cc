@@ -10,6 +10,7 @@
 #include "catalog/change_index.h"
 #include "catalog/draft.h"
 #include "catalog/drop_history.h"
+#include "catalog/file_list.h"
 #include "catalog/manifest.h"
 #include "catalog/properties.h"
 #include "catalog/purge_plan.h"
@@ -93,7 +94,7 @@ class Planner {
     size_t manifest_bytes = 0;
     for (const Change& change : changes_) {
       for (const PartPointer& part : change.removed) {
-        manifest_bytes += part->bytes().size();
+        manifest_bytes += GetPlainBytes(*part);
       }
     }
     return work_.SpendOnCopying(manifest_bytes);
@@ -218,7 +219,8 @@ class Planner {
       BindTarget(mutation, fields.content, attributes, fields.ttl_ms);
       return std::nullopt;
     }
-    if (!work_.SpendOnRebuilding(source.bytes().size() + mutation.ByteSizeLong())) {
+    if (!work_.SpendOnRebuilding(GetPlainBytes(source) + GetPlainBytes(mutation.content().files()) +
+                                 mutation.ByteSizeLong() - mutation.content().files().size())) {
       return std::nullopt;
     }
     const Result<pb::Content> derived =
@@ -246,7 +248,7 @@ class Planner {
       if (MaybeRefusal refusal = copy_budget_.Spend(*part)) {
         return refusal;
       }
-      if (!work_.SpendOnRebuilding(part->bytes().size())) {
+      if (!work_.SpendOnRebuilding(GetPlainBytes(*part))) {
         return std::nullopt;
       }
       contents.push_back(
@@ -404,7 +406,7 @@ class Planner {
   }
 
   pb::Version Bind(Draft& draft, PartFields fields) {
-    work_.SpendOnCopying(fields.content.files.size() + fields.content.spans.size() +
+    work_.SpendOnCopying(GetPlainBytes(fields.content.files) + fields.content.spans.size() +
                          fields.attributes.size());
     fields.owner = operation_.owner();
     fields.operation_id = operation_.operation_id();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/names.h"
+#include "catalog/file_list.h"
 #include "catalog/lookup.h"
 #include "catalog/version.h"
 #include "deed/limits.h"
@@ -87,7 +88,7 @@ Task<Result<ResolvedParts>> BatchResolver::TryResolveParts(const ResolveRequest&
     if (part == nullptr) {
       co_return Status();
     }
-    size_bytes += part->bytes().size();
+    size_bytes += GetPlainBytes(*part);
     if (size_bytes > kMaxResolvedManifestBytes) {
       co_return MakeError(StatusCode::kTooLarge,
                           "the manifests exceed the limit of {} bytes; resolve fewer names at once",

@@ -1,6 +1,7 @@
 #include "library/message_json.h"
 
 #include "base/bytes.h"
+#include "catalog/file_list.h"
 #include "catalog/version.h"
 #include "deed/operation_id.h"
 #include "format/collector.pb.h"
@@ -36,10 +37,11 @@ Json EncodeBytes(const std::string& field_name, const std::string& bytes) {
     }
     return ids;
   }
-  if (pb::FileList files; field_name == "files" && files.ParseFromString(bytes)) {
-    return EncodeMessageAsJson(files)["files"];
+  if (field_name == "files") {
+    const Result<pb::FileList> files = DecodeFileList(bytes);
+    return files.ok() ? EncodeMessageAsJson(*files)["files"] : Json(EncodeHex(bytes));
   }
-  if (field_name == "compressed_receipts" || field_name == "blob_filter") {
+  if (field_name == "compressed_receipts" || field_name.ends_with("filter")) {
     return {{"size", bytes.size()}};
   }
   return field_name == "last_key" ? bytes : EncodeHex(bytes);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "catalog/file_list.h"
 #include "catalog/manifest.h"
 
 namespace deed {
@@ -73,7 +74,7 @@ std::optional<std::string> RewriteOffsets(const pb::Content& content,
       }
     }
   }
-  return files->SerializeAsString();
+  return EncodeFileList(*files);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/errors.h"
+#include "catalog/file_list.h"
 #include "catalog/manifest.h"
 #include "catalog/version.h"
 
@@ -55,7 +56,7 @@ Result<Part> PartDecoder::Decode(const std::string& namespace_name,
   Part part{.namespace_name = namespace_name, .info = GetPartInfo(stored)};
   DEED_ASSIGN_OR_RETURN(
       part.locations,
-      serialized.bytes().size() <= tuning_.max_small_part_bytes
+      GetPlainBytes(serialized) <= tuning_.max_small_part_bytes
           ? DecodeLocations(stored.content())
           : GetSharedLocations({namespace_name, part.info.version}, stored.content()));
   part.files.reserve(part.locations->files.files_size());

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/file_list.h"
 
 namespace deed {
 namespace {
@@ -123,8 +124,7 @@ struct MutationStep {
 }  // namespace
 
 ModelFiles DecodeModelFiles(const pb::Content& content) {
-  pb::FileList list;
-  DEED_CHECK(list.ParseFromString(content.files()));
+  const pb::FileList list = *DecodeFileList(content.files());
   ModelFiles files;
   for (const pb::File& file : list.files()) {
     std::vector<std::string>& hashes = files[file.path()];

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "attempt/attempt.h"
+#include "catalog/file_list.h"
 #include "catalog/manifest.h"
 #include "catalog/namespace_state.h"
 #include "catalog/queries.h"
@@ -129,13 +130,23 @@ Status FuzzManifest(std::string_view input) {
 }
 
 Seeds CreateManifestSeeds() {
-  return {JoinFields(
-      {EncodeText(R"(size: 30 spans { object_id: "s0123456789abcd" offset: 4 size: 100 })",
-                  pb::Content()),
-       EncodeText(R"(files { path: "a" extents { hash: "0123456789abcdef0123456789abcdef" size: 10 }
+  pb::FileList wide_list;
+  for (char letter = 'a'; letter <= 'z'; ++letter) {
+    pb::File& file = *wide_list.add_files();
+    file.set_path(std::string(1, letter));
+    file.add_extents()->set_hash(std::string(32, letter));
+  }
+  return {
+      JoinFields({EncodeText(R"(spans { object_id: "s0123456789abcd" size: 100 })", pb::Content()),
+                  EncodeFileList(wide_list)}),
+      JoinFields(
+          {EncodeText(R"(size: 30 spans { object_id: "s0123456789abcd" offset: 4 size: 100 })",
+                      pb::Content()),
+           EncodeText(
+               R"(files { path: "a" extents { hash: "0123456789abcdef0123456789abcdef" size: 10 }
                              extents { size: 20 offset: 14 file_offset: 10 } }
                      files { path: "b/c" })",
-                  pb::FileList())})};
+               pb::FileList())})};
 }
 
 // Fields: a pb::SnapshotPiece, and a pb::Change to apply to it.
