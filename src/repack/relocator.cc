@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <memory>
+#include <ranges>
 #include <utility>
 
 #include "attempt/store_controller.h"
@@ -17,6 +18,9 @@ constexpr int kMaxRelocationPassCount = 4;
 // the segments, so that none becomes slow for the commits in it.
 constexpr size_t kMaxUnprovenRecordCount = 32;
 constexpr Duration kRelocationInterval = 2ms;
+// Of the manifests whose blocks are read at once. Each part may need a block of its own.
+constexpr size_t kMaxReadAheadBytes = size_t{4} << 20;
+constexpr size_t kMaxReadAheadPartCount = 512;
 
 }  // namespace
 
@@ -54,6 +58,7 @@ Task<Status> Relocator::RelocateParts(std::span<const PartReference> references,
         references = remaining;
         break;
       }
+      RequestBlocks(remaining, blocks);
       const Status status = co_await reader_.ReadMissingBlocks(blocks, GetDeadline());
       DEED_CO_RETURN_IF_ERROR(status.code() == StatusCode::kMissingObject ? Status() : status);
     }
@@ -74,6 +79,21 @@ Task<Status> Relocator::RelocateParts(std::span<const PartReference> references,
     }
   }
   co_return Status();
+}
+
+// Adds the blocks with the next stored parts to a read, so that their records find them cached.
+void Relocator::RequestBlocks(std::span<const PartReference> references, BlockSet& blocks) const {
+  const size_t max_bytes = std::min(kMaxReadAheadBytes, reader_.cache().limit_bytes() / 8);
+  size_t size_bytes = 0;
+  for (const PartReference& reference : references | std::views::take(kMaxReadAheadPartCount)) {
+    size_bytes += reference.part->bytes().size();
+    if (size_bytes > max_bytes) {
+      return;
+    }
+    if (const ShardLeaderPointer shard = session_.Find(ShardId(reference.namespace_name))) {
+      shard->state().FindPart(reference.part->name(), blocks);
+    }
+  }
 }
 
 TimePoint Relocator::GetDeadline() const { return runtime_.GetTime() + kRelocationStepTimeout; }

@@ -42,6 +42,7 @@ class Relocator {
   TimePoint GetDeadline() const;
   Task<Status> PrepareAppend(const CopiedSpans& copied);
   Task<Status> RelocateParts(std::span<const PartReference> references, const CopiedSpans& copied);
+  void RequestBlocks(std::span<const PartReference> references, BlockSet& blocks) const;
   Record PlanRelocation(std::span<const PartReference>& references, const MoveMap& moves,
                         BlockSet& blocks);
 

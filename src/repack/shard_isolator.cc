@@ -159,7 +159,9 @@ Task<Result<bool>> ShardIsolator::MeasureCoverage(const Job& job, CoverageMap& c
     }
     co_return Status();
   };
-  DEED_CO_RETURN_IF_ERROR(co_await ScanShards(job, measure));
+  do {
+    DEED_CO_RETURN_IF_ERROR(co_await ScanShards(job, measure));
+  } while (coverage.StartNextScan());
   co_return uses_segment || coverage.HasSparseObject(job.selection.min_used_fraction);
 }
 

@@ -9,6 +9,17 @@
 #include "data/extent_reader.h"
 
 namespace deed {
+namespace {
+
+// No sum of results equals another one, except by chance. A CRC would be linear.
+uint64_t HashOffset(uint64_t offset) {
+  for (int round = 0; round < 3; ++round) {
+    offset = ((offset ^ (offset >> 32)) + 1) * 0x9e3779b97f4a7c15;
+  }
+  return offset ^ (offset >> 32);
+}
+
+}  // namespace
 
 uint64_t GetRunBytes(const PartTable& table) {
   uint64_t size_bytes = 0;
@@ -69,8 +80,29 @@ void CoverageMap::AddRange(const UsedRange& range) {
   if (const uint32_t hash = HashName(range.object_id); hash < first_hash_ || hash >= end_hash_) {
     return;
   }
+  if (mode_ == Mode::kRangesOfKnownObjects && !objects_.contains(range.object_id)) {
+    return;
+  }
   Coverage& coverage = objects_[range.object_id];
   coverage.object_size = range.object_size;
+  coverage.checksum += HashOffset(range.end_offset) - HashOffset(range.offset);
+  if (mode_ != Mode::kChecksums) {
+    MergeRange(range, coverage);
+  } else if (coverage.IsFilled()) {
+    objects_.erase(range.object_id);
+  }
+  ReduceMemory();
+}
+
+bool CoverageMap::StartNextScan() {
+  if (mode_ != Mode::kChecksums) {
+    return false;
+  }
+  mode_ = Mode::kRangesOfKnownObjects;
+  return !objects_.empty();
+}
+
+void CoverageMap::MergeRange(const UsedRange& range, Coverage& coverage) {
   auto& ranges = coverage.ranges;
   using Range = std::pair<uint64_t, uint64_t>;
   Range merged(range.offset, range.end_offset);
@@ -82,7 +114,19 @@ void CoverageMap::AddRange(const UsedRange& range) {
   }
   range_count_ += 1 - (end - first);
   ranges.insert(ranges.erase(first, end), merged);
-  while (range_count_ > max_range_count_ && objects_.size() > 1 && end_hash_ > first_hash_ + 1) {
+}
+
+void CoverageMap::ReduceMemory() {
+  if (mode_ == Mode::kAllRanges && range_count_ > max_range_count_) {
+    mode_ = Mode::kChecksums;
+    range_count_ = 0;
+    absl::erase_if(objects_, [](const auto& entry) { return entry.second.IsFilled(); });
+    for (Coverage& coverage : std::views::values(objects_)) {
+      coverage.ranges.clear();
+    }
+  }
+  while (std::max(range_count_, objects_.size()) > max_range_count_ && objects_.size() > 1 &&
+         end_hash_ > first_hash_ + 1) {
     end_hash_ -= (end_hash_ - first_hash_) / 2;
     absl::erase_if(objects_, [this](const auto& entry) {
       const bool is_excluded = HashName(entry.first) >= end_hash_;
@@ -90,6 +134,11 @@ void CoverageMap::AddRange(const UsedRange& range) {
       return is_excluded;
     });
   }
+}
+
+// The terms of the checksum cancel exactly if the ranges tile the object, in any order.
+bool CoverageMap::Coverage::IsFilled() const {
+  return checksum == HashOffset(object_size) - HashOffset(0);
 }
 
 bool CoverageMap::Coverage::IsSparse(double min_fraction) const {

@@ -83,6 +83,29 @@ TEST(CoverageMapTest, CountsSharedBytesOnce) {
   EXPECT_FALSE(coverage.HasSparseObject(1));
 }
 
+TEST(CoverageMapTest, FindsTheSparseObjectsAmongManyFilledOnesInTwoScans) {
+  CoverageMap coverage(0, 600);
+  int scan_count = 0;
+  do {
+    ++scan_count;
+    for (uint64_t index = 0; index < 1000; ++index) {
+      const uint64_t offset = index * 7 % 1000;
+      coverage.AddRange({std::to_string(index), 5, 0, 5});
+      coverage.AddRange({"filled", 1000, offset, offset + 1});
+      coverage.AddRange({"cloned", 500, offset / 2, offset / 2 + 1});
+      // One byte is used twice, and another one not at all.
+      coverage.AddRange({"sparse", 1000, offset == 3 ? 4 : offset, offset == 3 ? 5 : offset + 1});
+    }
+    coverage.AddRange({"0", 5, 1, 2});
+  } while (coverage.StartNextScan() && scan_count < 3);
+  EXPECT_EQ(scan_count, 2);
+  for (const char* object_id : {"0", "1", "filled", "cloned"}) {
+    EXPECT_FALSE(coverage.IsSparse(object_id, 1)) << object_id;
+  }
+  EXPECT_TRUE(coverage.IsSparse("sparse", 1));
+  EXPECT_EQ(coverage.end_hash(), CoverageMap::kHashCount);
+}
+
 TEST(CoverageMapTest, PassesOfBoundedSizeCoverEachObjectOnce) {
   std::vector<int> pass_counts(200);
   for (uint64_t first_hash = 0; first_hash < CoverageMap::kHashCount;) {
