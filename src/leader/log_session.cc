@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "base/names.h"
+#include "catalog/file_list.h"
 #include "catalog/lookup.h"
 #include "catalog/queries.h"
 #include "catalog/run_inheritance.h"
@@ -73,11 +74,31 @@ void LogSession::Adopt(ShardReplica replica, uint64_t term) {
   RecordActivity(shard);
 }
 
+bool LogSession::IsFlushBehind(const ShardLeader& shard) const {
+  const size_t added_bytes =
+      flushable_bytes_ - std::min(flushable_bytes_, adopted_flushable_bytes_);
+  const CatalogTuning& catalog = tuning_.catalog;
+  return added_bytes > catalog.max_resident_bytes &&
+         added_bytes - catalog.max_resident_bytes > 2 * catalog.max_flush_bytes &&
+         shard.state().part_table().flushable_bytes() >= flushable_bytes_ / shards_.size();
+}
+
+Task<Status> LogSession::WaitForFlush(TimePoint deadline) {
+  runtime_.Count<"catalog.waits_for_flush">();
+  co_await SleepUntil(std::min(deadline, runtime_.GetTime() + tuning_.maintenance_interval));
+  co_return runtime_.GetTime() < deadline
+      ? Status()
+      : MakeError(StatusCode::kOverloaded, "timeout while the leader flushes {} bytes of manifests",
+                  flushable_bytes_);
+}
+
 void LogSession::StartMaintenance(const ShardLeader& shard) {
   if (shard.state().GetMinExpiryTimeMs() != UINT64_MAX) {
     expiring_shards_.insert(shard.id());
   }
   RequestCheckpoint();
+  adopted_flushable_bytes_ = std::min(adopted_flushable_bytes_, flushable_bytes_) +
+                             shard.state().part_table().flushable_bytes();
   flushable_bytes_ += shard.state().part_table().flushable_bytes();
   if (!shard.state().part_table().runs().empty() ||
       shard.state().part_table().IsFlushDue(tuning_.catalog.flush_bytes)) {
@@ -268,6 +289,7 @@ void LogSession::ApplyChange(const Change& change, const pb::Slot& slot) {
   const PartTable& table = shard.state().part_table();
   const size_t previous_bytes = table.flushable_bytes();
   shard.Apply(change, slot, writer_.effective_position());
+  adopted_flushable_bytes_ = std::min(adopted_flushable_bytes_, flushable_bytes_);
   flushable_bytes_ += table.flushable_bytes() - previous_bytes;
   if (change.header.has_catalog_edit()) {
     edited_terms_.emplace(TermKey(shard.namespace_name(), shard.term()), entry);
@@ -355,8 +377,8 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
     reply.clear_removal_slot();
   }
   if (part != nullptr && resolve.has_max_part_bytes() &&
-      part->bytes().size() > resolve.max_part_bytes()) {
-    reply.set_oversized_part_bytes(part->bytes().size());
+      GetPlainBytes(*part) > resolve.max_part_bytes()) {
+    reply.set_oversized_part_bytes(GetPlainBytes(*part));
     co_return reply;
   }
 

@@ -51,6 +51,11 @@ class LogSession {
   // Reads the blocks that a search of `shard` has lacked (S114). After a success, the session
   // serves the shard and can append to it, until the caller suspends.
   Task<Status> ReadMissingBlocks(const ShardLeader& shard, BlockSet& blocks, TimePoint deadline);
+  // Returns true if operations of `shard` must wait, because the parts that this log has added
+  // exceed their limit by two flushes, and the shard has at least the mean share of them.
+  bool IsFlushBehind(const ShardLeader& shard) const;
+  // Returns when that may have changed.
+  Task<Status> WaitForFlush(TimePoint deadline);
   CatalogCache& GetCatalogCache() { return catalog_reader_.cache(); }
 
   // Returns a view of the current position of `shard`, without an id and a lease.
@@ -189,6 +194,8 @@ class LogSession {
   std::set<ShardId> catalog_shards_;
   std::map<TermKey, ShardLeaderPointer> edited_terms_;
   size_t flushable_bytes_ = 0;
+  // The part of them that came with adoptions. A table of format 3 is written while it is flushed.
+  size_t adopted_flushable_bytes_ = 0;
   uint64_t forgotten_release_position_ = 0;  // The greatest.
   std::map<ShardId, pb::Route> successors_;  // Of the newest released term of each shard.
   // The terms whose release request in the head is being checked.

@@ -220,6 +220,11 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
       status = co_await outcomes_.ReadMissingState(log, home, execution.search, deadline);
       continue;
     }
+    if (reply->code() == pb::Reply::NO_RECEIPT && transaction == nullptr &&
+        log.IsFlushBehind(*home)) {
+      status = co_await log.WaitForFlush(deadline);
+      continue;
+    }
     if (reply->code() == pb::Reply::NO_RECEIPT && NeedsWitness(*home, preparation.operation) &&
         std::exchange(execution.witnessed_term, home->term()) != home->term()) {  // S139
       status = co_await WitnessClaim(witness_, home, preparation.operation, deadline);

@@ -1,6 +1,7 @@
 #include "routing/part_lister.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 #include <utility>
 
@@ -17,6 +18,13 @@ constexpr size_t kMaxShardsInFlight = 16;
 // Estimates of the memory besides the bytes of the parts.
 constexpr uint64_t kBytesPerCacheEntry = 256;
 constexpr uint64_t kBytesPerCachedPart = 32;
+
+// Returns a number of the `part_count` names of a page that a shard exceeds very rarely.
+uint64_t GetMaxShare(uint64_t part_count, int shard_count) {
+  constexpr double kDeviationCount = 5;
+  const double mean = static_cast<double>(part_count) / std::max(shard_count, 1);
+  return static_cast<uint64_t>(mean + kDeviationCount * std::sqrt(mean)) + 2;
+}
 
 }  // namespace
 
@@ -80,17 +88,47 @@ Task<Result<pb::Reply>> PartLister::ReadAllShards(const std::string& namespace_n
   if (revision.shards().empty()) {
     DEED_CO_ASSIGN_OR_RETURN(revision, co_await shards_.FindCut(namespace_name, deadline));
   }
+  // Each shard usually has an equal share of the names of a page, but all of its common prefixes.
+  const uint64_t share = GetMaxShare(list.limit(), revision.shards_size());
+  if (share < list.limit() && list.delimiter().empty()) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        MergedPage merged,
+        co_await MergeShardPages(namespace_name, list, share, revision, deadline));
+    const auto& parts = merged.page.parts();
+    if (!merged.end_name || (std::cmp_equal(parts.size(), list.limit()) &&
+                             parts.rbegin()->name() <= *merged.end_name)) {
+      co_return std::move(merged.page);
+    }
+    runtime_.Count<"node.uneven_listing_pages">();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(
+      MergedPage merged,
+      co_await MergeShardPages(namespace_name, list, list.limit(), revision, deadline));
+  co_return std::move(merged.page);
+}
+
+Task<Result<PartLister::MergedPage>> PartLister::MergeShardPages(const std::string& namespace_name,
+                                                                 const pb::Request::List& list,
+                                                                 uint64_t shard_limit,
+                                                                 const pb::RevisionToken& revision,
+                                                                 TimePoint deadline) {
   std::optional<pb::Reply> page;
+  std::optional<std::string> end_name;
   const auto read = [&](size_t index) -> Task<Status> {
     const pb::RevisionToken::Shard& shard = revision.shards(static_cast<int>(index));
     const std::string shard_name = GetShardName(namespace_name, shard.id());
     pb::Request::List shard_list = list;
+    shard_list.set_limit(shard_limit);
     *shard_list.mutable_position() = shard.position();
     if (revision.has_max_time_ms()) {
       shard_list.set_max_time_ms(revision.max_time_ms());
     }
     DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,
                              co_await ReadPage(shard_name, shard_list, revision, deadline));
+    if (reply.is_truncated()) {
+      const std::string name = reply.parts().empty() ? "" : reply.parts().rbegin()->name();
+      end_name = std::min(name, end_name.value_or(name));
+    }
     if (page) {
       page->MergeFrom(reply);
       NormalizePage(list.limit(), *page);
@@ -101,7 +139,7 @@ Task<Result<pb::Reply>> PartLister::ReadAllShards(const std::string& namespace_n
   };
   DEED_CO_RETURN_IF_ERROR(
       co_await RunInParallel(runtime_, revision.shards_size(), kMaxShardsInFlight, read));
-  co_return std::move(page).value_or(pb::Reply());
+  co_return MergedPage{std::move(page).value_or(pb::Reply()), std::move(end_name)};
 }
 
 Task<Result<pb::Reply>> PartLister::ReadPage(const std::string& namespace_name,

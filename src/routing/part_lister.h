@@ -43,10 +43,18 @@ class PartLister {
   };
   using Cache = std::map<CacheKey, CacheEntry>;
 
+  struct MergedPage {
+    pb::Reply page;
+    std::optional<std::string> end_name;  // The least last name of a shard's truncated page.
+  };
+
   // Sets `revision` if it is empty.
   Task<Result<pb::Reply>> ReadAllShards(const std::string& namespace_name,
                                         const pb::Request::List& list, pb::RevisionToken& revision,
                                         TimePoint deadline);
+  Task<Result<MergedPage>> MergeShardPages(const std::string& namespace_name,
+                                           const pb::Request::List& list, uint64_t shard_limit,
+                                           const pb::RevisionToken& revision, TimePoint deadline);
   Task<Status> AddRemovedParts(const std::string& namespace_name, const pb::Request::List& list,
                                const pb::Reply::Listing& listing, RemovedEntries& entries,
                                TimePoint deadline);

@@ -14,9 +14,11 @@ struct UnloadTuning {
   // load again.
   std::optional<Duration> idle_timeout;
   size_t timeout_step_bytes = size_t{1} << 20;
+  // The same for the catalog runs, which an unloading scans.
+  size_t timeout_step_run_bytes = size_t{16} << 20;
   // After an adoption, so that the request that caused it arrives first.
   Duration min_led_time = 10s;
-  // A larger state stays with its leader, since a marker is read and written whole.
+  // A larger resident state stays with its leader, since a marker is read and written whole.
   size_t max_state_bytes = size_t{16} << 20;
   // The shards that share the writes to the directory.
   size_t batch_shard_count = 1024;

@@ -192,30 +192,30 @@ class LogUnloader {
       return false;
     }
     const NamespaceState& state = shard.state();
-    const size_t step_count = state.EstimateEncodedBytes() / tuning_.timeout_step_bytes;
+    const size_t step_count = state.EstimateEncodedBytes() / tuning_.timeout_step_bytes +
+                              GetRunBytes(state.part_table()) / tuning_.timeout_step_run_bytes;
     return idle_duration >= idle_timeout_ * (1 + step_count) &&
            !HasRemovedNames(state.replaced_versions()) && IsUnloadable(shard);
   }
 
-  // The marker takes a state only after a snapshot of its term, and a term that began partial gets
-  // none after its release.
+  // The marker takes a state only after a snapshot of its term.
   bool IsUnloadable(const ShardLeader& shard) const {
     return !IsTooLarge(shard) && shard.has_snapshot() && !shard.state().part_table().has_drops() &&
            !NeedsLeaderForViews(shard) && !NeedsLeaderForExpiry(shard);
   }
 
-  // Ignores the conditions that end with a purge, a sweep or the first checkpoint.
+  // Ignores the conditions that end with a purge, a sweep or the first checkpoint. An eviction of
+  // large runs would free no memory, and its scan would delay the others.
   bool MustStayLoaded(const ShardLeader& shard) const {
     return IsTooLarge(shard) || NeedsLeaderForExpiry(shard) ||
+           GetRunBytes(shard.state().part_table()) > tuning_.timeout_step_run_bytes ||
            (!shard.state().part_table().has_drops() && !shard.views().is_sweeping() &&
             NeedsLeaderForViews(shard));
   }
 
   bool IsTooLarge(const ShardLeader& shard) const {
-    // Each unloading scans the runs.
-    const PartTable& table = shard.state().part_table();
-    return shard.state().EstimateEncodedBytes() + GetRunBytes(table) > tuning_.max_state_bytes ||
-           HasFormerRuns(table);
+    return shard.state().EstimateEncodedBytes() > tuning_.max_state_bytes ||
+           HasFormerRuns(shard.state().part_table());
   }
 
   bool NeedsLeaderForExpiry(const ShardLeader& shard) const {

@@ -1,6 +1,8 @@
 // Tables whose parts are in catalog runs (S113 to S117), on virtual time.
+#include "base/name_hash.h"
 #include "leader/catalog_maintainer.h"
 #include "node/node_components.h"
+#include "repack/shard_scan.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -110,6 +112,47 @@ TEST_F(CatalogRunTest, SuccessorInheritsTheRunsAndReadsOneBlockForAColdName) {
   EXPECT_EQ(*ListParts(*nodes_[2]), names_);
 }
 
+TEST_F(CatalogRunTest, WritersOfTheLargestShardWaitForASlowFlush) {
+  CatalogTuning& tuning = cluster_.default_config().tuning.leader.catalog;
+  tuning.max_resident_bytes = tuning.max_flush_bytes = tuning.flush_bytes;
+  cluster_.default_config().tuning.placement.min_tenure = 60min;
+  sim::SimNode& node = cluster_.StartNode("fourth");
+  ASSERT_THAT(Publish(node, "small", "first"), IsCommitted());
+  ASSERT_THAT(Publish(node, "large", "first"), IsCommitted());
+  cluster_.server().SetFaults({{.key_prefix = "packs/", .latency_multiplier = 100}});
+  const SessionPointer session = node.core().components().own_log.GetSession();
+  for (size_t batch_index = 0; batch_index < 40; ++batch_index) {
+    Transaction clones;
+    for (size_t index = 0; index < 50; ++index) {
+      clones.mutations.emplace_back(Clone{.namespace_name = "large",
+                                          .name = "first",
+                                          .to_name = GetName(50 * batch_index + index)});
+    }
+    ASSERT_THAT(Commit(node, std::move(clones)), IsCommitted());
+    ASSERT_LT(session->flushable_bytes(), 4 * tuning.flush_bytes);
+    const TimePoint start_time = node.runtime().GetTime();
+    ASSERT_THAT(Publish(node, "small", GetName(batch_index)), IsCommitted());
+    EXPECT_LT(node.runtime().GetTime() - start_time, 100ms);
+  }
+  EXPECT_GT(GetCounter("catalog.waits_for_flush"), 0);
+}
+
+TEST_F(CatalogRunTest, IdleTableIsUnloadedAlthoughItsRunsExceedTheLimitOfAMarker) {
+  cluster_.default_config().tuning.unload = {.idle_timeout = 20s, .max_state_bytes = 100'000};
+  for (sim::SimNode* node : nodes_) {
+    cluster_.CloseNode(*node);
+  }
+  sim::SimNode& node = cluster_.StartNode("fourth");
+  ASSERT_THAT(Publish(node, "table", "last"), IsCommitted());
+  const ShardLeaderPointer shard = node.core().components().own_log.Find(ShardId("table"));
+  ASSERT_GT(GetRunBytes(shard->state().part_table()) + shard->state().EstimateEncodedBytes(),
+            100'000);
+  RunFor(2min);
+  EXPECT_GT(GetCounter("node.shards_unloaded"), 0);
+  EXPECT_THAT(node.core().GetStatus().led_namespaces, ElementsAre());
+  EXPECT_EQ(*ListParts(node), names_);
+}
+
 TEST_F(CatalogRunTest, SecondCopyReplacesALostPack) {
   DeleteCopies(0);
   cluster_.CrashNode(*nodes_[0]);
@@ -141,6 +184,26 @@ TEST_F(CatalogRunTest, SplitAndJoinKeepAllNamesAndEarlierRevisions) {
   std::erase(names_, GetName(5));
   EXPECT_EQ(*ListParts(*nodes_[2]), names_);
   EXPECT_THAT(Publish(*nodes_[2], "table", GetName(6)), IsRefused(Reason::kAlreadyExists));
+}
+
+TEST_F(CatalogRunTest, PagesOfASplitTableAreCompleteIfOneShardHasMoreThanItsShare) {
+  SplitTable();
+  EXPECT_EQ(*ListParts(*nodes_[2]), names_);
+  EXPECT_EQ(GetCounter("node.uneven_listing_pages"), 0);
+
+  Transaction clones;
+  for (size_t index = 0; clones.mutations.size() < 1000; ++index) {
+    const std::string name = fmt::format("{}_{:05}", GetName(100), index);
+    if (HashShardKey(name, "") < UINT32_MAX / 4) {
+      clones.mutations.emplace_back(
+          Clone{.namespace_name = "table", .name = GetName(0), .to_name = name});
+      names_.push_back(name);
+    }
+  }
+  ASSERT_THAT(Commit(*nodes_[0], std::move(clones)), IsCommitted());
+  std::ranges::sort(names_);
+  EXPECT_EQ(*ListParts(*nodes_[2]), names_);
+  EXPECT_GT(GetCounter("node.uneven_listing_pages"), 0);
 }
 
 TEST_F(CatalogRunTest, ViewKeepsThePartsThatAnotherShardRemoves) {
