@@ -20,6 +20,8 @@ needs no new rule of the protocol, no stored format and no second reader, and th
 
 A claim in the destination fences the switches, and precedes the views. So of two overlapping runs, the one that can still switch has the later instants.
 
+[backup-at-scale.md](backup-at-scale.md) has the workers, the followers and the reuse of files.
+
 ## No common instant
 
 A view belongs to one namespace, so a transaction across namespaces can fall between two views. A common instant would need a cut

@@ -1,12 +1,7 @@
-# A repeated import overloads a slow link (open)
+# A repeated import overloaded a slow link
 
-**Found by** the model-run `test_final` test of 2027-01-09, on commit e073fb6.
+**Cause.** Every job that ended quickly enlarged the window for small parts, also one that had skipped its part. So the remaining parts started at once, and their commits timed out.
 
-**How it shows.** An import that skips its first parts exits with 1, on a link on which an import of only the remaining parts succeeds.
+**Fix.** A job enters the window only when it is about to transfer its part, and only that time adapts the window. Skipped parts no longer wait for it. Imports, exports and backups do the same.
 
-**Cause.** Each skipped part enlarges the window of `PartPipeline`, although it uploads nothing.
-
-**Attempts.** None was built. By the code, growing the window only for copied parts would make a repetition skip one part at a time.
-A job would have to enter the window only when it uploads.
-
-**Test.** The script of this name, which is expected to fail.
+**Tests.** `repeated_import_overloads_slow_link`, and the backup and import cases of `tests/e2e/test_slow_link.py`. Each passed in its one run after the fix.

@@ -24,7 +24,8 @@ namespace {
 
 using Clients = std::vector<NodeClient>;
 
-enum class BackupMode : uint8_t { kSole, kShared, kFollowing };
+// A kSerial run is a sole one that switches one namespace at a time.
+enum class BackupMode : uint8_t { kSole, kSerial, kShared, kFollowing };
 
 constexpr size_t kMaxProcessCount = 4;
 constexpr const char* kExportedTable = "a.0";
@@ -197,8 +198,11 @@ class BackupScenario {
     if (random_.DrawBool(0.8)) {
       options.switch_limits = {random_.DrawSize(3, 40), random_.DrawSize(1, 8)};
     }
+    if (mode == BackupMode::kSerial) {
+      options.pipeline.concurrency = options.switch_limits.max_namespace_count = 1;
+    }
     const auto write_backup = [this, options, mode](const Clients& clients) -> Task<Status> {
-      if (mode != BackupMode::kSole) {
+      if (mode == BackupMode::kShared || mode == BackupMode::kFollowing) {
         co_return co_await RunWorker(clients, options, mode == BackupMode::kFollowing);
       }
       const TablePositions start_positions = workload_.history().acknowledged_positions();
@@ -377,13 +381,16 @@ class BackupScenario {
 
   // S161: the recovery may overtake a run at any step.
   void RecoverBesideRun() {
-    CommandProcess& backup = StartBackup("");
-    const bool waits_for_switch = random_.DrawBool(0.7);
-    scheduler_.RunUntil([&] {
-      return backup.has_exited() || !waits_for_switch ||
-             backup.GetCounters().contains("backup.stored_switches");
-    });
-    scheduler_.RunFor(random_.DrawDuration(1ms, waits_for_switch ? 500ms : 5s));
+    scheduler_.RunFor(random_.DrawDuration(1s, 20s));
+    CommandProcess& backup =
+        StartBackup("", random_.DrawOneOf({BackupMode::kSole, BackupMode::kSerial}));
+    if (random_.DrawBool(0.7)) {
+      scheduler_.RunUntil([&] {
+        return backup.has_exited() || backup.GetCounters()["backup.committed_switches"] > 0;
+      });
+    } else {
+      scheduler_.RunFor(random_.DrawDuration(1ms, 5s));
+    }
     backup.Pause(/*pauses_nodes=*/false);
     const CommandProcess& recovery =
         StartProcess(kBackupOwnerPrefix, {&destination_}, RecoverDestination);

@@ -180,7 +180,10 @@ Task<Status> CommitSwitch(const Destination& destination, Batch batch) {
           co_await CreateVersionRecord(destination, *plan, operation_id, batch.has_snapshot));
     }
   }
-  co_return co_await destination.CommitFenced(std::move(batch.mutations), operation_id);
+  DEED_CO_RETURN_IF_ERROR(
+      co_await destination.CommitFenced(std::move(batch.mutations), operation_id));
+  destination.pool().runtime().Count<"backup.committed_switches">();
+  co_return Status();
 }
 
 }  // namespace

@@ -96,6 +96,7 @@ Task<Result<StagedCopy>> StagingPipeline::StagePart(const StagingJob& job) {
   // Another process has another id, and so cannot replace this copy.
   const std::string unverified_name = fmt::format("{}.{}.unverified", name, process_id_);
   DEED_CO_ASSIGN_OR_RETURN(Mutation mutation, co_await PlanCopy(added, unverified_name, uploaded));
+  const auto window_share = co_await pipeline_.EnterWindow(SumFileSizes(uploaded));
   DEED_CO_ASSIGN_OR_RETURN(const Part copy,
                            co_await WriteCopy(std::move(mutation), uploaded, unverified_name));
   DEED_CO_RETURN_IF_ERROR(co_await VerifyCopy(uploaded, copy));

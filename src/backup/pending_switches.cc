@@ -127,7 +127,6 @@ size_t CountStoredBytes(const Mutation& mutation) {
 
 Task<Status> StorePendingSwitch(const Destination& destination, size_t index,
                                 std::vector<Mutation>& mutations) {
-  destination.pool().runtime().Count<"backup.stored_switches">();
   const std::string name = kTransactionPrefix + std::to_string(index);
   mutations.emplace_back(Remove{kBackupNamespace, name});
   Json entries = Json::array();

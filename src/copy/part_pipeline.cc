@@ -27,7 +27,6 @@ PartPipeline::PartPipeline(Runtime& runtime, PipelineOptions options,
 Task<Status> PartPipeline::AddJob(std::string part_name, uint64_t memory_bytes, Job job) {
   queued_jobs_.push_back({.part_name = std::move(part_name),
                           .memory_bytes = std::min(memory_bytes, options_.buffer_limit_bytes),
-                          .window_bytes = memory_bytes <= kNonBlockingPartBytes ? memory_bytes : 0,
                           .create_try = std::move(job),
                           .result = results_.emplace_back()});
   StartQueuedJobs();
@@ -75,12 +74,9 @@ Task<Status> PartPipeline::HandleFirstResult() {
   co_return result.status();
 }
 
-// One part may exceed the window.
 bool PartPipeline::HasCapacity(const QueuedJob& job) const {
   return running_job_count_ < options_.concurrency &&
-         used_memory_bytes_ + job.memory_bytes <= options_.buffer_limit_bytes &&
-         (job.window_bytes == 0 ||
-          used_window_bytes_ + job.window_bytes <= std::max(window_bytes_, job.window_bytes));
+         used_memory_bytes_ + job.memory_bytes <= options_.buffer_limit_bytes;
 }
 
 void PartPipeline::StartQueuedJobs() {  // NOLINT(misc-no-recursion): a spawned Task starts later.
@@ -88,24 +84,42 @@ void PartPipeline::StartQueuedJobs() {  // NOLINT(misc-no-recursion): a spawned 
     QueuedJob& job = queued_jobs_.front();
     ++running_job_count_;
     used_memory_bytes_ += job.memory_bytes;
-    used_window_bytes_ += job.window_bytes;
     running_jobs_.Spawn(RunJob(std::move(job)));
   }
 }
 
 Task<> PartPipeline::RunJob(QueuedJob job) {  // NOLINT(misc-no-recursion): see StartQueuedJobs.
-  const TimePoint start_time = runtime_.GetTime();
   Result<PartResult> result =
       co_await RunWithRetries(runtime_, timeout_, std::move(job.create_try));
   if (!result.ok()) {
     result = AddContext(result.status(), "part " + QuoteText(job.part_name));
   }
   job.result.Set(std::move(result));
-  AdaptWindow(job.window_bytes, runtime_.GetTime() - start_time);
   --running_job_count_;
   used_memory_bytes_ -= job.memory_bytes;
-  used_window_bytes_ -= job.window_bytes;
   StartQueuedJobs();
+}
+
+PartPipeline::WindowShare::WindowShare(PartPipeline& pipeline, uint64_t size_bytes)
+    : pipeline_(pipeline), size_bytes_(size_bytes) {
+  pipeline_.used_window_bytes_ += size_bytes_;
+}
+
+PartPipeline::WindowShare::~WindowShare() {
+  pipeline_.AdaptWindow(size_bytes_, pipeline_.runtime_.GetTime() - start_time_);
+  pipeline_.used_window_bytes_ -= size_bytes_;
+  pipeline_.window_freed_.NotifyAll();
+}
+
+// One part may exceed the window.
+Task<std::unique_ptr<PartPipeline::WindowShare>> PartPipeline::EnterWindow(uint64_t size_bytes) {
+  if (size_bytes == 0 || size_bytes > kNonBlockingPartBytes) {
+    co_return nullptr;
+  }
+  const auto turn = co_await window_turn_.Acquire(1);
+  co_await window_freed_.WaitUntil(
+      [&] { return used_window_bytes_ + size_bytes <= std::max(window_bytes_, size_bytes); });
+  co_return std::make_unique<WindowShare>(*this, size_bytes);
 }
 
 // It doubles or halves with each window of jobs.

@@ -6,10 +6,12 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "copy/file_batch.h"
 #include "copy/plain_part.h"
+#include "data/semaphore.h"
 #include "deed/status.h"
 #include "runtime/task_scope.h"
 
@@ -54,6 +56,20 @@ class PartPipeline {
     std::function<Task<Status>()> on_tick = nullptr;
   };
 
+  // The share of one part in the window. Its lifetime is the latency that adapts the window.
+  class WindowShare {
+   public:
+    WindowShare(PartPipeline& pipeline, uint64_t size_bytes);
+    WindowShare(const WindowShare&) = delete;
+    WindowShare& operator=(const WindowShare&) = delete;
+    ~WindowShare();
+
+   private:
+    PartPipeline& pipeline_;
+    const uint64_t size_bytes_;
+    const TimePoint start_time_ = pipeline_.runtime_.GetTime();
+  };
+
   // `timeout` bounds the repetitions of a job that fails with kOverloaded.
   PartPipeline(Runtime& runtime, PipelineOptions options, std::chrono::milliseconds timeout,
                Handlers handlers);
@@ -61,6 +77,9 @@ class PartPipeline {
   // Queues `job`, which is repeated after an error that a new try may avoid. Waits if too many jobs
   // are unfinished.
   Task<Status> AddJob(std::string part_name, uint64_t memory_bytes, Job job);
+  // A job calls it before it transfers a part of `size_bytes`, and keeps the result until its
+  // commit. A job that skips its part does not, since its latency says nothing about the link.
+  Task<std::unique_ptr<WindowShare>> EnterWindow(uint64_t size_bytes);
   // Counts a part that needs no job.
   void AddSkippedPart() { ++report_.skipped_part_count; }
   // Handles the available results, without waiting for others.
@@ -84,7 +103,6 @@ class PartPipeline {
   struct QueuedJob {
     std::string part_name;
     uint64_t memory_bytes = 0;
-    uint64_t window_bytes = 0;  // Zero unless the part is small.
     Job create_try;
     Future<Result<PartResult>> result;
   };
@@ -112,6 +130,8 @@ class PartPipeline {
   // the running jobs of such parts are limited to what the link carries well within that timeout.
   uint64_t window_bytes_ = kMinWindowBytes;
   uint64_t used_window_bytes_ = 0;
+  Semaphore window_turn_{1};
+  Condition window_freed_;
   TaskScope running_jobs_{runtime_};
 };
 

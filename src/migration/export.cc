@@ -200,6 +200,7 @@ class ExportRun {
     if (co_await CallTarget(&ExportTarget::HasPart, plain)) {
       co_return PartResult{/*is_copied=*/false, info.size, std::move(plain)};
     }
+    const auto window_share = co_await pipeline_.EnterWindow(info.size);
     DEED_CO_ASSIGN_OR_RETURN(const auto writer,
                              co_await CallTarget(&ExportTarget::CreatePartWriter, plain));
     Runtime& runtime = node_.runtime();

@@ -85,7 +85,7 @@ class ImportRun {
                          options_.pipeline,
                          node_.timeout(),
                          {.on_result = std::bind_front(&ImportRun::HandleResult, this)}};
-  PartImporter importer_{node_, source_, options_, pipeline_.GetByteCounter()};
+  PartImporter importer_{node_, source_, options_, pipeline_};
 };
 
 }  // namespace

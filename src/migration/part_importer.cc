@@ -94,12 +94,14 @@ Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
   DEED_CO_ASSIGN_OR_RETURN(const bool is_skipped, stored ? co_await IsUpToDate(part, *stored)
                                                          : IsAbsentNameSkipped(has_marker));
   std::vector<Mutation> mutations;
+  std::unique_ptr<PartPipeline::WindowShare> window_share;
   if (!is_skipped) {
     if (has_other_attributes_ && !options_.overwrites) {
       co_return Status(StatusCode::kPreconditionFailed,
                        "the properties of the namespace have other attributes than those of the "
                        "export; --overwrite imports the part under them");
     }
+    window_share = co_await pipeline_.EnterWindow(part.GetSize());
     DEED_CO_ASSIGN_OR_RETURN(Put put, co_await UploadPart(part));
     DEED_CO_RETURN_IF_ERROR(co_await CommitProperties());
     put.if_version = stored ? std::optional(stored->info.version) : std::nullopt;
@@ -167,7 +169,7 @@ OperationId PartImporter::CreateOperationId(const PlainPart& part, uint64_t time
 
 Task<Result<Attributes>> PartImporter::ReadPart(const PlainPart& part,
                                                 std::vector<BatchConsumer> consumers) const {
-  consumers.push_back(byte_counter_);
+  consumers.push_back(pipeline_.GetByteCounter());
   std::shared_ptr<VerifyingSink> verifier;
   if (part.has_chunks) {
     verifier = std::make_shared<VerifyingSink>(part.files);

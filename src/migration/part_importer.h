@@ -15,10 +15,10 @@ namespace deed {
 // in place of random bits, so any later run on any machine recognizes the part without reading it.
 class PartImporter {
  public:
-  // `byte_counter` receives all bytes that are read. The other arguments must outlive the importer.
+  // The arguments must outlive the importer.
   PartImporter(const NodeClient& node, Source& source, const ImportOptions& options,
-               BatchConsumer byte_counter)
-      : node_(node), source_(source), options_(options), byte_counter_(std::move(byte_counter)) {}
+               PartPipeline& pipeline)
+      : node_(node), source_(source), options_(options), pipeline_(pipeline) {}
 
   // Call it before ImportPart.
   Task<Status> Start();
@@ -50,7 +50,7 @@ class PartImporter {
   const NodeClient& node_;
   Source& source_;
   const ImportOptions& options_;
-  const BatchConsumer byte_counter_;
+  PartPipeline& pipeline_;
   const ImportRecord record_{node_, options_.namespace_name};
   std::optional<NamespaceProperties> pending_properties_;
   bool has_other_attributes_ = false;  // In the properties of the namespace.
