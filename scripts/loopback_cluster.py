@@ -26,10 +26,13 @@ def get_cpu_time_ns(process: Process) -> int:
 class LoopbackCluster(contextlib.ExitStack):
     """A context that kills its processes and removes their files when it ends."""
 
-    def __init__(self, bin_directory: Path, has_tls_store: bool = False) -> None:
+    def __init__(
+        self, bin_directory: Path, has_tls_store: bool = False, store_thread_count: int = 1
+    ) -> None:
         """`bin_directory` has the emulator and the load generator."""
         super().__init__()
         self._bin_directory, self._has_tls_store = bin_directory, has_tls_store
+        self._store_thread_count = store_thread_count
         self.processes: defaultdict[str, list[Process]] = defaultdict(list)  # By role.
         self.node_urls: list[str] = []
 
@@ -110,11 +113,11 @@ class LoopbackCluster(contextlib.ExitStack):
     def _start_emulator(self) -> None:
         address = f"127.0.0.1:{find_free_ports(1).start}"
         self.access = ClusterAccess(f"http://{address}", secrets.token_hex(16))
-        arguments = []
+        arguments = [f"--threads={self._store_thread_count}"]
         if self._has_tls_store:
             certificate, key = create_certificate(self.directory, "store")
             self.access = ClusterAccess(f"https://{address}", self.access.secret, certificate)
-            arguments = [f"--tls-certificate-file={certificate}", f"--tls-key-file={key}"]
+            arguments += [f"--tls-certificate-file={certificate}", f"--tls-key-file={key}"]
         self.caller = self.access.create_caller()
         description = self.access.describe_emulator(self._bin_directory, address, arguments)
         emulator = self.start_process("emulator", description["command"], description["env"])

@@ -24,6 +24,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--mebibytes", type=int, default=1024)
+    add("--store-threads", type=int, default=8, help="one computes ETags at 0.7 GB/s")
     add("--runs", type=int, default=3)
     add("--bin-directory", type=Path, default=BINARY_DIRECTORY, help="has deed and deed-emulator")
     add("--node-bin-directory", type=Path, help="has another version of deed for the node")
@@ -61,7 +62,9 @@ def main() -> None:
     options = parse_arguments()
     content = bytearray(os.urandom(MIB)) * options.mebibytes
     output = bytearray(content)
-    with LoopbackCluster(options.bin_directory, has_tls_store=True) as cluster:
+    with LoopbackCluster(
+        options.bin_directory, has_tls_store=True, store_thread_count=options.store_threads
+    ) as cluster:
         deed_path = (options.node_bin_directory or options.bin_directory) / "deed"
         cluster.start_nodes(1, [deed_path, "node", *options.node_arguments])
         (node,), address = cluster.processes["node"], cluster.node_urls[0].removeprefix("http://")

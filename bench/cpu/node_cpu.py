@@ -32,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--rate", type=float, default=800, help="parts per second of all nodes")
     add("--duration", type=int, default=6, help="seconds of timing, and then of tracing")
     add("--warmup", type=int, default=RAMP_S + 2, help="seconds; the logs are merged after 60")
+    add("--store-threads", type=int, default=1, help="one serves about 2,000 parts/s")
     add("--workload", default="{}", help="JSON changes to the reference workload")
     add("--bin-directory", type=Path, default=BINARY_DIRECTORY, help="has deed and deed-emulator")
     add("--node-bin-directory", type=Path, help="has another version of deed for the nodes")
@@ -131,7 +132,9 @@ def measure_nodes(options: argparse.Namespace, cluster: LoopbackCluster) -> Json
 
 def main() -> None:
     options = parse_arguments()
-    with LoopbackCluster(options.bin_directory, has_tls_store=True) as cluster:
+    with LoopbackCluster(
+        options.bin_directory, has_tls_store=True, store_thread_count=options.store_threads
+    ) as cluster:
         print(json.dumps(measure_nodes(options, cluster)))
 
 

@@ -1,7 +1,6 @@
 #include "deed/operation_id.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <openssl/sha.h>
 
 #include <algorithm>
@@ -14,6 +13,7 @@
 namespace deed {
 namespace {
 
+constexpr std::string_view kUuidPattern = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";
 constexpr size_t kTimestampBytes = 6;
 constexpr size_t kVersionIndex = 6;
 constexpr size_t kVariantIndex = 8;
@@ -66,15 +66,31 @@ uint64_t EncodeWindow(uint64_t timestamp_ms, uint64_t min_try_time_ms) {
                                    DecodeWindow);
 }
 
+std::optional<OperationId> ParseUuid(std::string_view text) {
+  if (text.size() != kUuidPattern.size()) {
+    return std::nullopt;
+  }
+  OperationId id{};
+  for (size_t index = 0, digit_count = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (kUuidPattern[index] == '-' ? character != '-' : !absl::ascii_isxdigit(character)) {
+      return std::nullopt;
+    }
+    if (character != '-') {
+      uint8_t& byte = id.bytes[digit_count++ / 2];
+      byte = (byte << 4) | (character <= '9' ? character - '0' : (character | 0x20) - 'a' + 10);
+    }
+  }
+  return id;
+}
+
 }  // namespace
 
 Result<OperationId> OperationId::Parse(std::string_view text) {
-  if (const auto bytes = DecodeHex(absl::StrReplaceAll(ToAbslView(text), {{"-", ""}}))) {
-    const OperationId id{CopyBytes<16>(*bytes)};
-    const uint8_t version = IsDerived(id) || id.IsAligned() ? GetVersion(id) : kRandomVersion;
-    if (id == BuildId(id.GetTimestampMs(), version, id.bytes) &&
-        id.ToString() == absl::AsciiStrToLower(ToAbslView(text))) {
-      return id;
+  if (const std::optional<OperationId> id = ParseUuid(text)) {
+    const uint8_t version = IsDerived(*id) || id->IsAligned() ? GetVersion(*id) : kRandomVersion;
+    if (*id == BuildId(id->GetTimestampMs(), version, id->bytes)) {
+      return *id;
     }
   }
   return MakeError(StatusCode::kInvalidArgument,
@@ -112,9 +128,13 @@ bool OperationId::PermitsHome(std::string_view namespace_name) const {
 }
 
 std::string OperationId::ToString() const {
-  std::string text = EncodeHex(ViewBytes(bytes));
-  for (const size_t index : {8, 13, 18, 23}) {
-    text.insert(index, 1, '-');
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  std::string text(kUuidPattern);
+  for (size_t digit_count = 0; char& character : text) {
+    if (character != '-') {
+      const uint8_t byte = bytes[digit_count / 2];
+      character = kDigits[digit_count++ % 2 == 0 ? byte >> 4 : byte & 0x0f];
+    }
   }
   return text;
 }

@@ -22,7 +22,7 @@ struct NodeSettings {
   uint64_t buffer_limit_bytes = NodeOptions().buffer_limit_bytes;
   uint64_t cache_limit_bytes = NodeOptions().cache_limit_bytes;
   uint64_t catalog_limit_bytes = NodeOptions().catalog_limit_bytes;
-  IoOptions io{.max_batch_interval_ms = 6};
+  IoOptions io{.max_batch_interval_ms = 15};
   uint32_t max_shard_count = NodeOptions().max_shard_count;
   uint32_t split_load = NodeOptions().split_load;
   std::chrono::milliseconds join_delay = NodeOptions().join_delay;

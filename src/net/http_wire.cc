@@ -22,6 +22,8 @@ bool IsHttpToken(std::string_view text) {
 }
 
 Status AppendHeaders(const HttpHeaders& headers, std::string& output) {
+  constexpr size_t kTypicalHeadBytes = 511;
+  output.reserve(kTypicalHeadBytes);
   for (const auto& [name, value] : headers) {
     if (!IsHttpToken(name) || value.contains('\r') || value.contains('\n') ||
         value.contains('\0')) {
@@ -155,6 +157,8 @@ template <bool IsRequest>
 void HttpReader<IsRequest>::on_field_impl(http::field /*field*/, Text name, Text value,
                                           Error& /*error*/) {
   if (!this->is_header_done()) {  // Trailers are dropped.
+    constexpr size_t kTypicalHeaderCount = 10;
+    head_.headers.reserve(kTypicalHeaderCount);
     head_.headers.emplace_back(name, value);
     header_text_bytes_ += name.size() + value.size();
   }

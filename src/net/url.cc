@@ -1,7 +1,6 @@
 #include "net/url.h"
 
 #include <absl/strings/match.h>
-#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <arpa/inet.h>
 
@@ -21,7 +20,16 @@ namespace {
 
 namespace urls = boost::urls;
 
-Result<std::string> DecodeQueryText(absl::string_view text) {
+constexpr size_t kTypicalSegmentCount = 8;
+
+// Removes and returns the text before the first `separator`, and removes that too.
+std::string_view TakeUntil(char separator, std::string_view& text) {
+  const std::string_view prefix = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(prefix.size() + 1, text.size()));
+  return prefix;
+}
+
+Result<std::string> DecodeQueryText(std::string_view text) {
   std::string with_spaces(text);
   std::ranges::replace(with_spaces, '+', ' ');
   return PercentDecode(with_spaces);
@@ -38,6 +46,9 @@ std::string PercentEncodePath(std::string_view path) {
 }
 
 Result<std::string> PercentDecode(std::string_view text) {
+  if (!text.contains('%')) {
+    return std::string(text);
+  }
   // Boost 1.81 reads past the end of a text that ends inside an escape.
   const bool is_truncated =
       text.substr(text.size() - std::min<size_t>(text.size(), 2)).contains('%');
@@ -64,18 +75,20 @@ Result<RequestTarget> ParseRequestTarget(std::string_view target) {
     return MakeError(StatusCode::kInvalidArgument, "request target {} must start with '/'",
                      QuoteText(target));
   }
-  using ViewPair = std::pair<absl::string_view, absl::string_view>;
-  const ViewPair path_and_query =
-      absl::StrSplit(ToAbslView(target.substr(1)), absl::MaxSplits('?', 1));
+  std::string_view query = target;
   RequestTarget parsed;
-  for (const absl::string_view segment : absl::StrSplit(path_and_query.first, '/')) {
-    DEED_ASSIGN_OR_RETURN(parsed.segments.emplace_back(), PercentDecode(ToStdView(segment)));
+  parsed.segments.reserve(kTypicalSegmentCount);
+  for (std::string_view path = TakeUntil('?', query); !path.empty();) {
+    const std::string_view segment = path.substr(1, path.find('/', 1) - 1);
+    path.remove_prefix(1 + segment.size());
+    DEED_ASSIGN_OR_RETURN(parsed.segments.emplace_back(), PercentDecode(segment));
   }
-  for (const auto parameter : absl::StrSplit(path_and_query.second, '&', absl::SkipEmpty())) {
-    const ViewPair encoded = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
-    auto& [name, value] = parsed.parameters.emplace_back();
-    DEED_ASSIGN_OR_RETURN(name, DecodeQueryText(encoded.first));
-    DEED_ASSIGN_OR_RETURN(value, DecodeQueryText(encoded.second));
+  while (!query.empty()) {
+    if (std::string_view parameter = TakeUntil('&', query); !parameter.empty()) {
+      auto& [name, value] = parsed.parameters.emplace_back();
+      DEED_ASSIGN_OR_RETURN(name, DecodeQueryText(TakeUntil('=', parameter)));
+      DEED_ASSIGN_OR_RETURN(value, DecodeQueryText(parameter));
+    }
   }
   return parsed;
 }

@@ -16,6 +16,16 @@ const EVP_MD* GetSha256Algorithm() {
   return kAlgorithm;
 }
 
+// ISA-L 2.30 leaves the upper halves of the vector registers in use. Intel processors then run
+// SSE code, such as OpenSSL's SHA-256, about a fifth slower.
+void ClearUpperVectorRegisters() {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx")) {
+    [] [[gnu::target("avx")]] () { __builtin_ia32_vzeroupper(); }();
+  }
+#endif
+}
+
 }  // namespace
 
 Sha256::Sha256() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
@@ -54,6 +64,7 @@ uint32_t ComputeCrc32c(std::string_view bytes, uint32_t previous_crc) {
     const size_t size = std::min(bytes.size() - offset, kMaxPieceBytes);
     state = crc32_iscsi(data + offset, static_cast<int>(size), state);
   }
+  ClearUpperVectorRegisters();
   return ~state;
 }
 

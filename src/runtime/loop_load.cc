@@ -12,12 +12,14 @@ constexpr Duration kUtilizationTimeConstant = 300ms;
 // A pause of the process is one sample like any other.
 constexpr Duration kMaxWakeupDelay = 10ms;
 constexpr int kWakeupSampleCount = 64;
-constexpr int kBatchIntervalPerWakeupDelay = 4;
-constexpr Duration kMinBatchInterval = 1ms;
+// The mean delay is 0.15 ms on an idle virtual machine, and 1.5 ms if it gets half of its cores. An
+// interval below the minimum would add more wake-ups than it saves.
+constexpr int kBatchIntervalPerWakeupDelay = 10;
+constexpr Duration kMinBatchInterval = 4ms;
 // A client that waits for each reply causes one event per batch, however long the interval is.
 constexpr double kMinEventsPerBatch = 1.25;
 constexpr size_t kMinJudgedBatchCount = 16;
-constexpr Duration kBatchTrialInterval = 2s;
+constexpr Duration kBatchTrialInterval = 4s;
 
 }  // namespace
 

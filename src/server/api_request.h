@@ -115,7 +115,7 @@ struct ApiRequest {
   Task<Status> RespondWithEntries(std::shared_ptr<T> value, size_t entry_count,
                                   HttpHeaders headers = {}, int status = 200) {
     constexpr size_t kMaxLoopEntryCount = 100;
-    auto encode = [entries = std::move(value)] { return FormatJson(EncodeResult(*entries)); };
+    auto encode = [entries = std::move(value)] { return FormatResult(*entries); };
     std::string text =
         co_await (entry_count > kMaxLoopEntryCount ? RunOnWorker(GetLoop(), std::move(encode))
                                                    : GetLoop().RunIoStep(std::move(encode)));

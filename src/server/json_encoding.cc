@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "server/attribute_json.h"
+#include "server/json_writer.h"
 #include "server/property_json.h"
 
 namespace deed {
@@ -91,41 +92,49 @@ Json EncodeChanges(const std::vector<MemberStatus>& members) {
 
 }  // namespace
 
-Json EncodeResult(const Outcome& outcome) {
-  Json json = CreateObject(8);
-  json["outcome"] = GetOutcomeName(outcome.kind);
-  json["operation_id"] = outcome.operation_id.ToString();
-  json["namespace"] = outcome.home_namespace;
+std::string FormatResult(const Outcome& outcome) {
+  constexpr size_t kTypicalBytesWithoutParts = 400;
+  JsonWriter json(kTypicalBytesWithoutParts + EstimateResponseBytes(outcome));
+  json.BeginObject();
+  json.AddString("outcome", GetOutcomeName(outcome.kind));
+  json.AddString("operation_id", outcome.operation_id.ToString());
+  json.AddString("namespace", outcome.home_namespace);
   if (outcome.kind == OutcomeKind::kCommitted) {
-    Json& parts = json["parts"] = Json::array();
+    json.BeginArray("parts");
     for (const BoundName& bound : outcome.parts) {
-      Json& part = parts.emplace_back(CreateObject(4));
-      part["namespace"] = bound.namespace_name;
-      part["name"] = bound.name;
-      part["version"] = bound.version;
-      part["sequence"] = bound.sequence;
+      json.BeginObject();
+      json.AddString("namespace", bound.namespace_name);
+      json.AddString("name", bound.name);
+      json.AddString("version", bound.version);
+      json.AddInteger("sequence", bound.sequence);
+      json.EndObject();
     }
-    json["revision"] = outcome.revision;
+    json.EndArray();
+    json.AddString("revision", outcome.revision);
   } else {
-    json["reason"] = GetReasonName(outcome.reason);
-    json["message"] = outcome.message;
+    json.AddString("reason", GetReasonName(outcome.reason));
+    json.AddString("message", outcome.message);
   }
   if (outcome.mutation_index) {
-    json["mutation_index"] = *outcome.mutation_index;
+    json.AddInteger("mutation_index", *outcome.mutation_index);
   }
   if (outcome.evidence) {
-    Json& evidence = json["evidence"] = CreateObject(2);
-    evidence["segment_key"] = outcome.evidence->segment_key;
-    evidence["attempt_id"] = outcome.evidence->attempt_id;
+    json.BeginObject("evidence");
+    json.AddString("segment_key", outcome.evidence->segment_key);
+    json.AddString("attempt_id", outcome.evidence->attempt_id);
+    json.EndObject();
   }
   if (!outcome.shard_key_delimiter.empty()) {
-    json["shard_key_delimiter"] = outcome.shard_key_delimiter;
+    json.AddString("shard_key_delimiter", outcome.shard_key_delimiter);
   }
   if (outcome.horizon_ms != 0) {
-    json["horizon_ms"] = outcome.horizon_ms;
+    json.AddInteger("horizon_ms", outcome.horizon_ms);
   }
-  return json;
+  json.EndObject();
+  return std::move(json).TakeLine();
 }
+
+Json EncodeResult(const Outcome& outcome) { return Json::parse(FormatResult(outcome)); }
 
 uint64_t EstimateResponseBytes(const Outcome& outcome) {
   constexpr uint64_t kBytesPerEntry = 72;

@@ -17,6 +17,13 @@ Json EncodeResult(const NodeStatus& status);
 Json EncodeResult(const CollectorStatus& status);
 Json EncodeFleet(const std::vector<MemberStatus>& members, const CollectorStatus& collector);
 
+// Each returns one line of JSON. Every mutation ends with an outcome, so that needs no tree.
+std::string FormatResult(const Outcome& outcome);
+template <typename T>
+std::string FormatResult(const T& result) {
+  return FormatJson(EncodeResult(result));
+}
+
 // Returns the approximate size of the JSON text of `outcome.parts`.
 uint64_t EstimateResponseBytes(const Outcome& outcome);
 

@@ -16,12 +16,9 @@
 namespace deed {
 namespace {
 
-Task<Status> RespondWithOutcome(ApiRequest& request, Outcome outcome) {
+Task<Status> RespondWithOutcome(ApiRequest& request, const Outcome& outcome) {
   request.operation_id = outcome.operation_id;
-  const int status = GetHttpStatus(outcome);
-  auto encode = [outcome = std::move(outcome)] { return FormatJson(EncodeResult(outcome)); };
-  std::string text = co_await request.GetLoop().RunIoStep(std::move(encode));
-  co_return co_await request.RespondWithJsonText(std::move(text), status, {});
+  return request.RespondWithJsonText(FormatResult(outcome), GetHttpStatus(outcome), {});
 }
 
 Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutations) {
@@ -46,8 +43,10 @@ Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutation
 }
 
 Task<Status> CommitAndRespond(ApiRequest& request, Mutation mutation) {
-  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await Commit(request, {std::move(mutation)}));
-  co_return co_await RespondWithOutcome(request, std::move(outcome));
+  std::vector<Mutation> mutations;  // An initializer list would copy it.
+  mutations.push_back(std::move(mutation));
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, std::move(mutations)));
+  co_return co_await RespondWithOutcome(request, outcome);
 }
 
 Task<Result<StagedPart>> StageArchive(ApiRequest& request) {
@@ -155,7 +154,7 @@ Task<Status> HandleTransaction(ApiRequest& request) {
                           QuoteText(upload_id));
     }
   }
-  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await Commit(request, std::move(mutations)));
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, std::move(mutations)));
   for (const std::string& upload_id : upload_ids) {
     if (outcome.kind == OutcomeKind::kUnresolved) {
       uploads.RemoveAfterCommit(upload_id);
@@ -163,7 +162,7 @@ Task<Status> HandleTransaction(ApiRequest& request) {
       uploads.Remove(upload_id);
     }
   }
-  co_return co_await RespondWithOutcome(request, std::move(outcome));
+  co_return co_await RespondWithOutcome(request, outcome);
 }
 
 Task<Status> HandleWaitForOperation(ApiRequest& request) {

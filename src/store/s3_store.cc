@@ -8,6 +8,7 @@
 #include "net/url.h"
 #include "store/directory_bucket.h"
 #include "store/refreshing_credentials.h"
+#include "store/request_signer.h"
 #include "store/s3_errors.h"
 #include "store/s3_messages.h"
 #include "store/session_credentials.h"
@@ -330,30 +331,13 @@ class S3Store final : public ObjectStore {
 
   // Signs all headers of `head`, so that no intermediary can drop or change a precondition.
   void Sign(const Credentials& credentials, const std::string& host, S3Request& request) {
-    HttpRequestHead& head = request.head;
-    const std::string& payload_hash = request.payload_hash;
-    const std::string timestamp =
-        FormatSigningTimestamp(runtime_.GetWallTimeMs() + clock_offset_ms_);
-    head.headers.emplace_back("x-amz-content-sha256", payload_hash);
-    head.headers.emplace_back("x-amz-date", timestamp);
     if (!credentials.session_token.empty()) {
-      head.headers.emplace_back(
+      request.head.headers.emplace_back(
           UsesSession(request.operation) ? kSessionTokenHeader : "x-amz-security-token",
           credentials.session_token);
     }
-    head.headers.emplace_back("host", host);
-    const auto canonical_request =
-        BuildCanonicalRequest(head.method, head.target, head.headers, payload_hash);
-    DEED_CHECK(canonical_request.ok());
-    head.headers.pop_back();  // HttpClient adds Host.
-    const SigningKey& key = signing_keys_.GetKey(
-        credentials.secret_access_key,
-        {.date = timestamp.substr(0, 8),
-         .region = config_.region,
-         .service = config_.is_directory_bucket ? kDirectoryBucketService : "s3"});
-    head.headers.emplace_back(
-        "authorization",
-        key.BuildAuthorization(credentials.access_key_id, timestamp, *canonical_request));
+    signer_.SignRequest(credentials, runtime_.GetWallTimeMs() + clock_offset_ms_, host,
+                        request.payload_hash, request.head);
   }
 
   std::optional<uint64_t> GetStoreTimeMs(const HttpResponse& response) {
@@ -393,7 +377,8 @@ class S3Store final : public ObjectStore {
   const std::unique_ptr<HttpClient> bulk_client_;
   const std::unique_ptr<HttpClient> log_client_ =
       control_client_->CreateSibling(kLogConnectionCount);
-  SigningKeyCache signing_keys_;
+  RequestSigner signer_{config_.region,
+                        std::string(config_.is_directory_bucket ? kDirectoryBucketService : "s3")};
   std::optional<bool> verifies_crc32c_;  // Unset until RejectsWrongChecksum has an answer.
   int64_t clock_offset_ms_ = 0;
   std::string last_date_;

@@ -3,10 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <fmt/chrono.h>
-#include <openssl/hmac.h>
+#include <openssl/core_names.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "base/errors.h"
@@ -15,11 +18,29 @@
 namespace deed {
 namespace {
 
+// HMAC() looks up two algorithms by name in each call, which takes far longer than the hash.
+EVP_MAC_CTX* CreateHmacContext() {
+  static EVP_MAC* const kAlgorithm = EVP_MAC_fetch(nullptr, "HMAC", nullptr);
+  EVP_MAC_CTX* context = EVP_MAC_CTX_new(kAlgorithm);
+  std::string digest_name = "SHA256";
+  const std::array parameters = {
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
+      OSSL_PARAM_construct_end()};
+  DEED_CHECK(context != nullptr && EVP_MAC_CTX_set_params(context, parameters.data()) == 1);
+  return context;
+}
+
 Sha256Digest ComputeHmac(std::string_view key, std::string_view message) {
+  thread_local const std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> kContext(
+      CreateHmacContext(), EVP_MAC_CTX_free);
+  const auto as_bytes = [](std::string_view text) {
+    return reinterpret_cast<const uint8_t*>(text.data());
+  };
   Sha256Digest digest{};
-  DEED_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-                  reinterpret_cast<const uint8_t*>(message.data()), message.size(), digest.data(),
-                  nullptr) != nullptr);
+  size_t digest_size = 0;
+  DEED_CHECK(EVP_MAC_init(kContext.get(), as_bytes(key), key.size(), nullptr) == 1 &&
+             EVP_MAC_update(kContext.get(), as_bytes(message), message.size()) == 1 &&
+             EVP_MAC_final(kContext.get(), digest.data(), &digest_size, digest.size()) == 1);
   return digest;
 }
 
