@@ -36,6 +36,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "shard_cut.pml": [[]],
     "follower.pml": [[]],
     "min_revision.pml": [[]],
+    "disk_cache.pml": [[]],
     "shard_map.pml": [[]],
     "tables.pml": [[f"SCENARIO_{name}"] for name in ("PROPERTIES", "SEQUENCE", "EXPIRY", "VIEW")],
     "id_claims.pml": [["SCENARIO_RETRY"], ["SCENARIO_ABORT"]],
