@@ -18,7 +18,7 @@ range, the resolve and then the data.
   the parts in that object. Above 512 ranges it plans on a worker, so that commits do not wait.
 - **Hits on the caller's thread.** A blocking read that is wholly cached takes one mutex for each block, and copies outside it.
 - **Gateway.** A ranged GET reads the key's recent version beside the resolve, and sends it if the resolve returns that version.
-- **No disk cache.** A node needs no disk, and a file would need its own erasure.
+- **No disk cache.** A node needs no disk, and a file would need its own erasure. [One was added later](disk-cache.md).
 
 ## Measurements
 
