@@ -36,8 +36,8 @@ that exceeds the memory, and compares every byte. The disk is virtual, has a rea
 | With 48 threads | 0.40 | 2.88 | 0 | 2.44 | 2.69; 5.37 |
 
 The first design never delayed a read, and the wrong guess was that one writer keeps up with the store. It dropped 77% of the first scan, and the fourth still needed 484 GETs.
-Waiting makes the first scan about three times as slow here, and the second needs no GET. The writer is one job at a time, and was not profiled. `dd` wrote zeros at 4.6 GB/s,
-so the disk is not its limit, and parallel writes to several files are the next step.
+Waiting makes the first scan about three times as slow here, and the second needs no GET. The writer is one job at a time, and a profile has nearly all its time inside `pwritev`.
+`dd` once wrote zeros to the page cache at 4.6 GB/s, and that difference is not explained. Parallel writes to several files are the next step.
 
 The target of 80% of the disk's rate is met against direct reads of 1 MiB on 16 threads, with 90% to 155%. It is missed against buffered reads of whole files, with 37% to 60%.
 Neither advice nor more threads changed that by more than the noise. From the page cache the same scan reaches 5 to 8 GB/s, so the larger requests of the read-ahead are the likely cause.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <ranges>
 #include <utility>
 
 #include "attempt/register.h"
@@ -127,7 +128,7 @@ DiskCache::~DiskCache() {
 template <typename Work>
 auto DiskCache::StartJob(Work work) {
   using Value = std::invoke_result_t<Work, RegionStore&>;
-  const Future<Value> future;
+  Future<Value> future;
   const auto value = std::make_shared<std::optional<Value>>();
   offloader_(
       [value, store = store_, work = std::move(work)]() mutable { value->emplace(work(*store)); },
@@ -220,10 +221,9 @@ void DiskCache::InsertObject(const HashedObject& object) {
     }
   }
   uint64_t end_offset = object.payload.size();
-  for (auto extent = batch.ranges.rbegin(); extent != batch.ranges.rend(); ++extent) {
-    const uint64_t size =
-        GetContentSize(std::exchange(end_offset, extent->offset) - extent->offset);
-    extent->range.extent_size = extent->range.length = size;
+  for (BlockBatch::Range& extent : std::views::reverse(batch.ranges)) {
+    const uint64_t size = GetContentSize(std::exchange(end_offset, extent.offset) - extent.offset);
+    extent.range.extent_size = extent.range.length = size;
   }
   Enqueue(std::move(batch));
 }
