@@ -948,12 +948,15 @@ components:
       - {$ref: '#/components/schemas/SetPropertiesMutation'}
       - {$ref: '#/components/schemas/RequirePropertiesMutation'}
       - {$ref: '#/components/schemas/DeleteNamespaceMutation'}
+      - {$ref: '#/components/schemas/RenameNamespaceMutation'}
+      - {$ref: '#/components/schemas/ExchangeNamespacesMutation'}
       discriminator:
         propertyName: type
         mapping: {put: '#/components/schemas/PutMutation', remove: '#/components/schemas/RemoveMutation', require: '#/components/schemas/RequireMutation',
           rename: '#/components/schemas/RenameMutation', clone: '#/components/schemas/CloneMutation', concatenate: '#/components/schemas/ConcatenateMutation',
           drop: '#/components/schemas/DropMutation', snapshot: '#/components/schemas/SnapshotMutation', set_properties: '#/components/schemas/SetPropertiesMutation',
-          require_properties: '#/components/schemas/RequirePropertiesMutation', delete_namespace: '#/components/schemas/DeleteNamespaceMutation'}
+          require_properties: '#/components/schemas/RequirePropertiesMutation', delete_namespace: '#/components/schemas/DeleteNamespaceMutation',
+          rename_namespace: '#/components/schemas/RenameNamespaceMutation', exchange_namespaces: '#/components/schemas/ExchangeNamespacesMutation'}
     PutMutation:
       type: object
       required: [type, namespace, name]
@@ -1088,6 +1091,24 @@ components:
         namespace: {type: string}
         if_version: {type: string}
         permanent: {type: boolean}
+    RenameNamespaceMutation:
+      type: object
+      required: [type, namespace, to_namespace]
+      properties:
+        type:
+          type: string
+          enum: [rename_namespace]
+        namespace: {type: string}
+        to_namespace: {type: string}
+    ExchangeNamespacesMutation:
+      type: object
+      required: [type, namespace, to_namespace]
+      properties:
+        type:
+          type: string
+          enum: [exchange_namespaces]
+        namespace: {type: string}
+        to_namespace: {type: string}
     ConcatenateSource:
       type: object
       required: [name]

@@ -197,3 +197,6 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `ASlowNetworkEndsTheLeasesWithoutAFence` allows one fence for each move after the network has recovered | Weaker only for such moves | Its shards move to their only writer after 20 s, and an id that is reserved during a move needs a fence. Until then it still allows none. |
 | `PathMonitorTest` and `NetworkDelayTest` are now cases of `LinkMonitorTest`, and `SurgeDetectorTest` is deleted | Equal; deleted with its mechanism | A path is congested from half a base latency for 1 s, instead of from 20 ms for 5 s. See [cpu-shortage.md](cpu-shortage.md). |
 | `shutdown_s` of `idle_namespaces` and `recovery_s` of `limited_links_paused_shard_leader` are marked as missed again | As before 9b72c90b | That commit made them limits after three seeds. Unrelated commits then showed that they hold only in most seeds. |
+| `permitted_errors.py` also judges the code of an error | Stricter | A format version needs `unsupported_format`, an aligned id `invalid_argument`, and a missing object `corrupt`. The `store_error` of an outcome and the gateway's `InternalError` stand for the first and the last. |
+| `tables.pml` binds the marker of a deletion with its decision. Its mutant `MARKER_IS_DROPPED` becomes `MARKER_OUTLASTS_DELETION`, and `deletion_not_announced` has moved to the planner. | Stricter | A marker must now exist exactly while its namespace is deleted. No mutation can remove one. |
+| `rename_of_large_table_times_out.py` sends `rename_namespace` | Equal | It follows the manual, with the same 600,000 parts and the same timeout. |

@@ -39,6 +39,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "disk_cache.pml": [[]],
     "shard_map.pml": [[]],
     "tables.pml": [[f"SCENARIO_{name}"] for name in ("PROPERTIES", "SEQUENCE", "EXPIRY", "VIEW")],
+    "transfer.pml": [[f"SCENARIO_{name}"] for name in ("PARTS", "VERSIONS", "VIEW", "TRACE")],
     "id_claims.pml": [["SCENARIO_RETRY"], ["SCENARIO_ABORT"]],
     "claim_witness.pml": [[]],
     "published_cut.pml": [[]],

@@ -10,7 +10,7 @@
 #ifdef SCENARIO_PROPERTIES
 /*
  * An insert commits only if its condition holds for the last decided properties (S141), and those
- * are no deletion (S144). It reads only its own shard's copy. A listing omits a deleted namespace.
+ * are no deletion (S144). It reads only its own shard's copy. A listing omits exactly the deleted namespace.
  *
  * Bounds: 3 changes, each of which may be a deletion or abort; 1 split from 2 shards to 3; any
  * number of inserts in one record; 1 insert in a transaction across shards.
@@ -55,20 +55,27 @@ active proctype change_properties() {
     byte shard, locked_count, next_version;
     for (next_version : 1 .. MAX_VERSION) {
         if
-        :: is_deletion[next_version] = true;
-#ifndef MUTANT_MARKER_AFTER_DELETION
-           has_deletion_marker = true
-#endif
+        :: is_deletion[next_version] = true
         :: skip
         fi;
         locked_count = current_shard_count;
         lock_shards(locked_count);
         if
-        :: locked_count == current_shard_count -> version = next_version
+        :: locked_count == current_shard_count ->
+           d_step { /* The decision. A listing that meets the intent of the marker reads it (S42). */
+               version = next_version;
+#if defined(MUTANT_MARKER_OUTLASTS_DELETION)
+               has_deletion_marker = has_deletion_marker || is_deletion[version]
+#elif !defined(MUTANT_MARKER_AFTER_DELETION)
+               has_deletion_marker = is_deletion[version]
+#endif
+           }
         :: skip
         fi;
         resolve_intents(locked_count, version == next_version, next_version);
-        has_deletion_marker = has_deletion_marker || is_deletion[next_version]
+#ifdef MUTANT_MARKER_AFTER_DELETION
+        has_deletion_marker = is_deletion[version]
+#endif
     }
 }
 
@@ -108,10 +115,7 @@ active proctype insert_across_shards() {
 }
 
 active proctype list_namespaces() {
-#ifdef MUTANT_MARKER_IS_DROPPED
-    has_deletion_marker = false;
-#endif
-    assert(has_deletion_marker || !is_deletion[version])
+    assert(has_deletion_marker == is_deletion[version])
 }
 #endif
 

@@ -21,6 +21,7 @@
 #include "sim/operation_id_scenario.h"
 #include "sim/seed_runner.h"
 #include "sim/simulation.h"
+#include "sim/transfer_scenario.h"
 #include "sim/unsafe_takeover_scenario.h"
 #include "sim/zonal_slot_scenario.h"
 
@@ -62,6 +63,9 @@ SeedResult RunAllScenarios(uint64_t seed, bool is_tracing) {
   }
   if (seed % kSeedsPerDamageScenario == 6) {
     AddScenarioResult(RunEngineScenario(seed, is_tracing), result);
+  }
+  if (seed % kSeedsPerBackupScenario == 7) {
+    AddScenarioResult(RunTransferScenario(seed, is_tracing), result);
   }
   if (seed % kSeedsPerDamageScenario == 5) {
     AddScenarioResult(RunOperationIdScenario(seed, is_tracing), result);
@@ -163,6 +167,10 @@ int RunProgram(int argc, char** argv) {
   app.add_flag_callback(
          "--disk-cache", [&] { scenario = RunDiskCacheScenario; },
          "Run only the scenario of the disk cache, for every seed")
+      ->excludes("--damage", "--backup", "--operation-ids", "--engine");
+  app.add_flag_callback(
+         "--transfers", [&] { scenario = RunTransferScenario; },
+         "Run only the scenario of renamed and exchanged namespaces, for every seed")
       ->excludes("--damage", "--backup", "--operation-ids", "--engine");
   app.add_flag("--counters", prints_counters, "Print every counter");
   app.add_option("--jobs", options.job_count, "Number of worker processes")

@@ -144,10 +144,19 @@ void SqlTransaction::RenameTable(const TableEntry& entry, const std::string& new
   if (source.is_modified) {
     ThrowUnsupported("renaming a table in a transaction that has changed it");
   }
+  const bool is_first_change = mutations_.empty();
   CreateNamespace(std::move(definition), source.GetProperties()).is_rename_target = true;
+  auto set = std::get<deed::SetProperties>(mutations_.back());
   BeginModification(entry);
   mutations_.emplace_back(deed::Snapshot{entry.namespace_name(), GetNamespaceName(new_name)});
   DropTable(entry);
+  if (is_first_change) {
+    // The rename itself requires that the target is absent.
+    set.overwrite = true;
+    sole_rename_ = {deed::RequireProperties{entry.namespace_name(), source.stored->version},
+                    deed::RenameNamespace{entry.namespace_name(), set.namespace_name}, set};
+    sole_rename_mutation_count_ = mutations_.size();
+  }
 }
 
 void SqlTransaction::DropTable(const TableEntry& entry) {
@@ -218,6 +227,9 @@ void SqlTransaction::Commit() {
     if (state.pause) {
       mutations_.emplace_back(state.pause->PrepareRelease());
     }
+  }
+  if (mutations_.size() == sole_rename_mutation_count_) {
+    mutations_ = std::move(sole_rename_);
   }
   CheckOutcome(GetValueOrThrow(pool_.Commit(std::move(mutations_))), catalog_.GetName());
   for (const auto& [namespace_name, state] : tables_) {

@@ -76,6 +76,10 @@ class SqlTransaction : public Transaction {
   std::vector<std::unique_ptr<TableEntry>> entries_;
   // All mutations but the puts of `added_parts`, which a later statement may still remove.
   std::vector<deed::Mutation> mutations_;
+  // The same as `mutations_` if the transaction only renames a table, in constant time. Any other
+  // statement may use one of the two namespaces, which a RenameNamespace does not permit.
+  std::vector<deed::Mutation> sole_rename_;
+  size_t sole_rename_mutation_count_ = 0;  // Of `mutations_`.
 };
 
 }  // namespace duckdb::deedstore

@@ -65,7 +65,7 @@ struct DeedProperties {
 // It is an error to set a field that the C++ structure of the type lacks.
 struct DeedMutation {
   // "put", "remove", "require", "rename", "clone", "drop", "snapshot", "set_properties",
-  // "require_properties" or "delete_namespace".
+  // "require_properties", "delete_namespace", "rename_namespace" or "exchange_namespaces".
   const char* type;
   const char* namespace_name;
   const char* name;

@@ -18,14 +18,14 @@ inline constexpr size_t kMaxAttributeBytes = size_t{16} << 10;
 inline constexpr size_t kMaxPropertyBytes = size_t{256} << 10;
 inline constexpr size_t kMaxShardKeyDelimiterBytes = 8;
 inline constexpr uint64_t kMaxTtlMs = uint64_t{3650} * 86'400'000;
-inline constexpr uint64_t kMaxSequence = uint64_t{1} << 53;  // Of a Put or a Clone.
+inline constexpr uint64_t kMaxSequence = uint64_t{1} << 60;  // Of a Put or a Clone.
 inline constexpr size_t kMaxFilesPerPart = 100'000;
 inline constexpr uint64_t kMaxPartBytes = uint64_t{5} << 40;
 // Small files plus chunks of large files. The default chunk size cannot reach it.
 inline constexpr size_t kMaxExtentsPerPart = 800'000;
 // Each source of a Concatenate counts as one mutation.
 inline constexpr size_t kMaxMutationsPerTransaction = 20'000;
-// Drops and snapshots, each of which may visit every part of a namespace.
+// Drops, snapshots, renames and exchanges, each of which may visit every part of a namespace.
 inline constexpr size_t kMaxBulkMutationsPerTransaction = 100;
 inline constexpr size_t kMaxNamespacesPerTransaction = 16;
 inline constexpr size_t kMaxListLimit = 10'000;

@@ -144,8 +144,27 @@ struct DeleteNamespace {
   bool is_permanent = false;
 };
 
-using Mutation = std::variant<Put, Remove, Rename, Clone, Drop, Snapshot, Require, Concatenate,
-                              SetProperties, RequireProperties, DeleteNamespace>;
+// Moves all parts and the properties to `to_namespace`, which must have neither, and deletes the
+// source. Its time does not grow with the number of parts. They keep all fields but their versions.
+// It is refused with kNotFound if the source is deleted or was never written. Outcome::parts gets
+// the new version of the properties.
+//
+// The other mutations that use the two namespaces must be renames, exchanges, RequireProperties, or
+// a SetProperties that follows them all.
+struct RenameNamespace {
+  std::string namespace_name;
+  std::string to_namespace;
+};
+
+// The same in both directions. Both namespaces must exist.
+struct ExchangeNamespaces {
+  std::string namespace_name;
+  std::string to_namespace;
+};
+
+using Mutation =
+    std::variant<Put, Remove, Rename, Clone, Drop, Snapshot, Require, Concatenate, SetProperties,
+                 RequireProperties, DeleteNamespace, RenameNamespace, ExchangeNamespaces>;
 
 // The mutations apply in order, all or none.
 struct Transaction {

@@ -18,7 +18,5 @@ The cost of S145 is that each opening and renewal of a view logs the properties.
 
 Open:
 
-- A listing of namespaces wakes each deleted one. The hint in `.deed-deleted` would have to be part of the deletion's transaction.
 - HTTP and Python reject properties with more than 64 attributes, which the command accepts.
 - A deleted split table cannot be created with another delimiter until its shards are joined.
-- The rename of a table with 300,000 parts was unresolved after 30 s at a load average of 44, and blocked the table's writes. With 100,000 parts it took 3 s.

@@ -23,6 +23,9 @@ std::string QuoteText(std::string_view text);
 // Returns true for a namespace that deedstore itself writes, such as that of a backup's state.
 inline bool IsInternalNamespace(std::string_view name) { return name.starts_with(".deed-"); }
 
+// Has an empty part, its *marker*, with the name of each deleted namespace (S144).
+inline constexpr const char* kDeletionNamespace = ".deed-deleted";
+
 // The import markers' namespace sorts after that of the parts, which so is the home of each import
 // (S13). The second one starts with the greatest code point, for names that are not ASCII.
 inline constexpr std::array<std::string_view, 2> kMarkerNamespaces = {"~deed-import",

@@ -101,6 +101,12 @@ Result<Mutation> ExtractMutation(DeedMutation& input) {
   if (type == "delete_namespace") {
     return Mutation(DeleteNamespace{namespace_name, take_condition(), take(input.is_permanent)});
   }
+  if (type == "rename_namespace") {
+    return Mutation(RenameNamespace{namespace_name, take_string(input.to_namespace)});
+  }
+  if (type == "exchange_namespaces") {
+    return Mutation(ExchangeNamespaces{namespace_name, take_string(input.to_namespace)});
+  }
   return MakeError(StatusCode::kInvalidArgument, "the type \"{}\" is unknown", type);
 }
 

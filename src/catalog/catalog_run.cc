@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/name_hash.h"
 #include "catalog/internal_parts.h"
+#include "catalog/version.h"
 #include "deed/limits.h"
 #include "format/ids.h"
 #include "sorted/bloom_filter.h"
@@ -51,6 +52,7 @@ bool DecodeCatalogValue(const pb::CatalogRun& run, std::string_view value, pb::P
   if (run.has_inheritance()) {  // No earlier position of this shard shows the part (S15).
     buffer.mutable_version()->set_bound_index(run.inheritance().bound_index());
   }
+  ShiftVersionIndex(run.inheritance().index_offset(), buffer);
   entry.part = SerializePart(buffer);
   return true;
 }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "catalog/part_table.h"
@@ -27,6 +28,7 @@ struct NamespaceView {
   std::shared_ptr<const pb::Properties> properties = nullptr;
   bool is_split = false;
   bool has_provisional_indexes = false;  // Each shard chooses the final ones in its intent.
+  bool has_parts = false;                // Set only for a transfer, whose `parts` are empty.
 };
 
 // A namespace with the mutations of one transaction laid over it.
@@ -67,6 +69,12 @@ class Draft {
     MarkWritten();
   }
   bool is_split() const { return view_.is_split; }
+  // Returns true if the namespace was written, and is not deleted.
+  bool Exists() const { return IsWritten() && !properties().is_deleted(); }
+
+  // The shards move the parts of a transfer, so a draft knows only whether there are any.
+  bool has_parts() const { return has_parts_; }
+  void ExchangeParts(Draft& other) { std::swap(has_parts_, other.has_parts_); }
 
   // Returns a change of this term that has no effect yet.
   Change CreateChange(uint64_t time_ms) const;
@@ -91,6 +99,7 @@ class Draft {
   BlockSet& blocks_;
   uint64_t last_index_;
   bool is_changed_ = false;
+  bool has_parts_ = view_.has_parts;
   std::shared_ptr<const pb::Properties> properties_ = view_.properties;
   std::optional<std::string> dropped_prefix_;
   std::vector<uint64_t> dropped_prefix_digests_;

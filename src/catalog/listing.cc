@@ -149,7 +149,10 @@ pb::Reply AnswerList(const NamespaceState& state, const List& list, const Histor
   // S69: no transaction up to this position is omitted.
   const std::optional<uint64_t> base_index =
       list.has_max_time_ms() ? state.timeline().FindIndex(list.max_time_ms()) : index;
-  if (!base_index || former.has_expired ||
+  // The parts of a transfer keep their commit times, which therefore do not show when they arrived.
+  const bool precedes_transfer =
+      list.has_max_time_ms() && base_index < state.timeline().message().transfer_index();
+  if (!base_index || precedes_transfer || former.has_expired ||
       std::min(*base_index, index) < state.lineage().min_index()) {
     return MakeExpiredReply("is no longer retained");
   }

@@ -15,6 +15,11 @@
 
 namespace deed {
 
+// Returns true if the try moves the shard's resident parts, and passes its runs by reference.
+inline bool PassesRuns(pb::ShardRequest::LockMode mode) {
+  return mode == pb::ShardRequest::RESHARD || mode == pb::ShardRequest::TRANSFER;
+}
+
 // The names of one shard that tries of transactions have locked or are waiting for (S40).
 class LockTable {
  public:

@@ -1,5 +1,7 @@
 #include "catalog/mutated_namespaces.h"
 
+#include <algorithm>
+
 namespace deed {
 
 bool IsCopy(const pb::Mutation& mutation) {
@@ -16,6 +18,29 @@ bool UsesProperties(const pb::Mutation& mutation) {
   return mutation.type() == pb::Mutation::SET_PROPERTIES ||
          mutation.type() == pb::Mutation::REQUIRE_PROPERTIES ||
          mutation.type() == pb::Mutation::DELETE_NAMESPACE;
+}
+
+bool IsTransfer(const pb::Mutation& mutation) {
+  return mutation.type() == pb::Mutation::RENAME_NAMESPACE ||
+         mutation.type() == pb::Mutation::EXCHANGE_NAMESPACES;
+}
+
+bool MayDeleteNamespace(const pb::Operation& operation) {
+  return std::ranges::any_of(operation.mutations(), [](const pb::Mutation& mutation) {
+    return mutation.type() == pb::Mutation::DELETE_NAMESPACE || IsTransfer(mutation);
+  });
+}
+
+std::set<std::string> GetNamespacesWithNewProperties(const pb::Operation& operation) {
+  std::set<std::string> names;
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    if (IsTransfer(mutation)) {
+      names.insert({mutation.source_namespace(), mutation.target_namespace()});
+    } else if (UsesProperties(mutation) && mutation.type() != pb::Mutation::REQUIRE_PROPERTIES) {
+      names.insert(mutation.source_namespace());
+    }
+  }
+  return names;
 }
 
 std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation) {

@@ -13,7 +13,17 @@ bool IsCopy(const pb::Mutation& mutation);
 // Includes the deletion of a namespace.
 bool IsDrop(const pb::Mutation& mutation);
 
+// Returns true for the mutations of the properties of one namespace.
 bool UsesProperties(const pb::Mutation& mutation);
+
+// Returns true for the rename of a namespace, and for an exchange.
+bool IsTransfer(const pb::Mutation& mutation);
+
+// Returns true if the operation has a deletion or a transfer.
+bool MayDeleteNamespace(const pb::Operation& operation);
+
+// Returns the namespaces whose properties `operation` replaces.
+std::set<std::string> GetNamespacesWithNewProperties(const pb::Operation& operation);
 
 // Returns the namespaces that `operation` changes. The first is its home.
 std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation);

@@ -236,6 +236,9 @@ void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
                       has_move_time ? header.transaction_time_ms() : header.time_ms(),
                       header.is_move());
     timeline_.RecordDrops(header);
+    if (header.is_transfer()) {
+      timeline_.RecordTransfer(header.last_index());
+    }
     if (header.own_time_ms() > 0) {
       timeline_.RecordDispute(header.last_index(), header.time_ms(), header.own_time_ms());
     }

@@ -125,13 +125,36 @@ class Planner {
         return refusal;
       }
     }
+    UpdateDeletionMarkers();
     return std::nullopt;
+  }
+
+  // S144. The operation has locked the markers if it may delete a namespace or create one again.
+  void UpdateDeletionMarkers() {
+    const auto entry = drafts_.find(kDeletionNamespace);
+    if (entry == drafts_.end() ||
+        !input_.namespaces.at(kDeletionNamespace).has_provisional_indexes) {
+      return;
+    }
+    Draft& markers = entry->second;
+    for (const std::string& name : GetNamespacesWithNewProperties(operation_)) {
+      const bool is_deleted = drafts_.at(name).properties().is_deleted();
+      if (is_deleted && markers.FindPart(name) == nullptr) {
+        const pb::Content content = *BuildContent({}, {});
+        Bind(markers, {.name = name, .content = GetContentFields(content, span_buffer_)});
+      } else if (!is_deleted && markers.FindPart(name) != nullptr) {
+        markers.Remove(name);
+      }
+    }
   }
 
   MaybeRefusal ApplyMutation(int index) {
     const pb::Mutation& mutation = operation_.mutations(index);
     if (UsesProperties(mutation)) {
       return ApplyPropertyMutation(mutation, index);
+    }
+    if (IsTransfer(mutation)) {
+      return ApplyTransferMutation(mutation, index);
     }
     if (const std::string& target = mutation.target_namespace(); !target.empty()) {
       if (MaybeRefusal refusal = CheckNotDeleted(target, drafts_.at(target))) {
@@ -162,6 +185,20 @@ class Planner {
       AddBoundName(mutation.source_namespace(), "", draft.properties().version());
     }
     return IsDrop(mutation) ? ApplyDrop(mutation) : std::nullopt;
+  }
+
+  MaybeRefusal ApplyTransferMutation(const pb::Mutation& mutation, int index) {
+    if (MaybeRefusal refusal =
+            ApplyTransfer(operation_, index, drafts_.at(mutation.source_namespace()),
+                          drafts_.at(mutation.target_namespace()))) {
+      return refusal;
+    }
+    for (const std::string& name : {mutation.source_namespace(), mutation.target_namespace()}) {
+      if (const Draft& draft = drafts_.at(name); draft.Exists()) {
+        AddBoundName(name, "", draft.properties().version());
+      }
+    }
+    return std::nullopt;
   }
 
   MaybeRefusal ApplyPut(const pb::Mutation& mutation) {
@@ -333,11 +370,8 @@ class Planner {
     }
     const auto copied = input_.copied_parts.find(index);
     const bool is_local = copied == input_.copied_parts.end();
-    if (is_local ? !drafts_.at(source).IsWritten() || drafts_.at(source).properties().is_deleted()
-                 : input_.absent_sources.contains(source)) {
-      return Refusal{
-          pb::Receipt::NOT_FOUND,
-          fmt::format("namespace {} was never written, or is deleted", QuoteText(source))};
+    if (is_local ? !drafts_.at(source).Exists() : input_.absent_sources.contains(source)) {
+      return RefuseAbsentNamespace(source);
     }
     if (!is_local) {
       return CopyParts(copied->second, target);

@@ -42,6 +42,32 @@ MaybeRefusal CheckPropertyCondition(const pb::Mutation& mutation, const pb::Prop
   return std::nullopt;
 }
 
+pb::Properties CreateDeletion(const Draft& draft) {
+  pb::Properties deletion;
+  deletion.set_is_deleted(true);
+  deletion.set_max_shard_count(1);  // After the join, its successor may have another delimiter.
+  deletion.set_shard_key_delimiter(draft.properties().shard_key_delimiter());
+  return deletion;
+}
+
+MaybeRefusal SetNextProperties(const std::string& namespace_name, pb::Properties next,
+                               pb::Version version, Draft& draft) {
+  const std::string& delimiter = draft.properties().shard_key_delimiter();
+  if (draft.is_split() && next.shard_key_delimiter() != delimiter) {
+    return Refusal{
+        pb::Receipt::DELIMITER_IN_USE,
+        fmt::format(
+            "namespace {} is split by the delimiter {}; set max_shards to 1, and change the "
+            "delimiter after the join",
+            QuoteText(namespace_name), QuoteText(delimiter))};
+  }
+  *next.mutable_version() = std::move(version);
+  next.set_change_count(draft.properties().change_count() + 1);
+  next.set_base_index(draft.properties().base_index());
+  draft.SetProperties(std::move(next));
+  return std::nullopt;
+}
+
 }  // namespace
 
 pb::Properties EncodeProperties(const NamespaceProperties& properties) {
@@ -84,6 +110,7 @@ pb::Properties SummarizeProperties(const pb::Properties& stored) {
   summary.set_shard_key_delimiter(stored.shard_key_delimiter());
   summary.set_is_deleted(stored.is_deleted());
   summary.set_change_count(stored.change_count());
+  summary.set_base_index(stored.base_index());
   return summary;
 }
 
@@ -101,25 +128,40 @@ MaybeRefusal ApplyToProperties(const pb::Operation& operation, int mutation_inde
       refusal || mutation.type() == pb::Mutation::REQUIRE_PROPERTIES) {
     return refusal;
   }
-  const std::string& delimiter = draft.properties().shard_key_delimiter();
-  pb::Properties next = mutation.properties();
-  if (mutation.type() == pb::Mutation::DELETE_NAMESPACE) {
-    next.set_is_deleted(true);
-    next.set_max_shard_count(1);  // After the join, its successor may have another delimiter.
-    next.set_shard_key_delimiter(delimiter);
+  const bool is_deletion = mutation.type() == pb::Mutation::DELETE_NAMESPACE;
+  return SetNextProperties(mutation.source_namespace(),
+                           is_deletion ? CreateDeletion(draft) : mutation.properties(),
+                           CreatePropertyVersion(operation, mutation_index), draft);
+}
+
+MaybeRefusal ApplyTransfer(const pb::Operation& operation, int mutation_index, Draft& source,
+                           Draft& target) {
+  const pb::Mutation& mutation = operation.mutations(mutation_index);
+  const bool is_exchange = mutation.type() == pb::Mutation::EXCHANGE_NAMESPACES;
+  if (!source.Exists()) {
+    return RefuseAbsentNamespace(mutation.source_namespace());
   }
-  if (draft.is_split() && next.shard_key_delimiter() != delimiter) {
-    return Refusal{
-        pb::Receipt::DELIMITER_IN_USE,
-        fmt::format(
-            "namespace {} is split by the delimiter {}; set max_shards to 1, and change the "
-            "delimiter after the join",
-            QuoteText(mutation.source_namespace()), QuoteText(delimiter))};
+  if (is_exchange && !target.Exists()) {
+    return RefuseAbsentNamespace(mutation.target_namespace());
   }
-  *next.mutable_version() = CreatePropertyVersion(operation, mutation_index);
-  next.set_change_count(draft.properties().change_count() + 1);
-  draft.SetProperties(std::move(next));
-  return std::nullopt;
+  if (!is_exchange && (target.has_parts() || HasProperties(target.properties()))) {
+    return Refusal{pb::Receipt::ALREADY_EXISTS,
+                   fmt::format("namespace {} has parts or properties",
+                               QuoteText(mutation.target_namespace()))};
+  }
+  source.ExchangeParts(target);
+  pb::Properties next_of_source = is_exchange ? target.properties() : CreateDeletion(source);
+  const pb::Version version = CreatePropertyVersion(operation, mutation_index);
+  if (MaybeRefusal refusal =
+          SetNextProperties(mutation.target_namespace(), source.properties(), version, target)) {
+    return refusal;
+  }
+  return SetNextProperties(mutation.source_namespace(), std::move(next_of_source), version, source);
+}
+
+Refusal RefuseAbsentNamespace(const std::string& namespace_name) {
+  return {pb::Receipt::NOT_FOUND,
+          fmt::format("namespace {} was never written, or is deleted", QuoteText(namespace_name))};
 }
 
 MaybeRefusal CheckNotDeleted(const std::string& namespace_name, const Draft& draft) {

@@ -34,6 +34,13 @@ void ReplaceProperties(const PartTable& parts, const pb::Properties& properties,
 // `draft`. The caller drops the parts of a deletion.
 MaybeRefusal ApplyToProperties(const pb::Operation& operation, int mutation_index, Draft& draft);
 
+// Checks the conditions of a mutation for which IsTransfer holds, and moves the properties.
+MaybeRefusal ApplyTransfer(const pb::Operation& operation, int mutation_index, Draft& source,
+                           Draft& target);
+
+// The refusal for the source of a snapshot or a transfer that does not exist.
+Refusal RefuseAbsentNamespace(const std::string& namespace_name);
+
 // Refuses to bind a name in a deleted namespace.
 MaybeRefusal CheckNotDeleted(const std::string& namespace_name, const Draft& draft);
 

@@ -10,6 +10,7 @@
 #include "catalog/listing.h"
 #include "catalog/lookup.h"
 #include "catalog/outcome_search.h"
+#include "catalog/run_inheritance.h"
 #include "catalog/shard_map.h"
 #include "catalog/version.h"
 #include "catalog/view_parts.h"
@@ -28,6 +29,12 @@ pb::Reply AnswerResolve(const NamespaceState& state, const pb::Request& request,
   }
   const std::optional<uint64_t> index = ParseVersionIndex(resolve.version());
   if (!index || *index > state.last_index()) {
+    return reply;
+  }
+  if (auto transferred =
+          FindTransferredPart(state.part_table(), resolve.name(), resolve.version(), blocks)) {
+    *reply.add_parts() = SummarizePart(*transferred->part, /*keeps_attributes=*/false)->Decode();
+    *reply.mutable_transfer() = std::move(transferred->transfer);
     return reply;
   }
   if (std::optional<pb::Slot> slot = state.FindRemoval(*index, min_removal_time_ms);

@@ -7,6 +7,7 @@
 #include "base/name_hash.h"
 #include "catalog/internal_parts.h"
 #include "catalog/shard_map.h"
+#include "catalog/version.h"
 #include "catalog/view_parts.h"
 
 namespace deed {
@@ -52,7 +53,8 @@ PartPointer CreateInheritedView(const pb::Intent& intent, uint64_t position) {
   view.set_epoch(intent.epoch());
   *view.mutable_inheritance()->mutable_source_shards() = intent.source_shards();
   view.mutable_inheritance()->set_try_id(intent.try_id());
-  view.mutable_inheritance()->set_max_source_index(intent.min_index());
+  view.mutable_inheritance()->set_max_source_index(intent.has_transfer() ? intent.max_source_index()
+                                                                         : intent.min_index());
   return CreateViewPart(view);
 }
 
@@ -81,6 +83,12 @@ pb::RunSet GetVisibleRuns(const PartTable& table) {
     }
   }
   return visible;
+}
+
+PartTable LoadRunSet(const pb::RunSet& runs) {
+  PartTable table;
+  DEED_CHECK(table.LoadRuns(runs.runs(), runs.shadows()).ok());
+  return table;
 }
 
 // The sources have disjoint names, so only the order of each one's own tiers matters. Each has
@@ -115,13 +123,19 @@ void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target,
   }
 }
 
+bool ReplacesRuns(const PartTable& table, const pb::Intent& intent) {
+  return !intent.inherited().runs().empty() ||
+         std::ranges::any_of(table.runs().GetRuns(),
+                             [](const CatalogRunPointer& run) { return !HasRetainedNames(*run); });
+}
+
 void PlanInheritance(const PartTable& table, const pb::Intent& intent, uint64_t position,
                      Change& last) {
-  pb::FormerRuns former;
-  const pb::RunSet& own = *former.mutable_run_set() = GetVisibleRuns(table);
-  if (own.runs().empty() && intent.inherited().runs().empty()) {
+  if (!ReplacesRuns(table, intent)) {
     return;
   }
+  pb::FormerRuns former;
+  const pb::RunSet& own = *former.mutable_run_set() = GetVisibleRuns(table);
   pb::CatalogEdit& edit = *last.header.mutable_catalog_edit();
   *edit.mutable_removed_runs() = own.runs();
   *edit.mutable_added_runs() = intent.inherited().runs();
@@ -136,6 +150,9 @@ void PlanInheritance(const PartTable& table, const pb::Intent& intent, uint64_t 
   if (!own.runs().empty()) {
     former.set_position(position);
     former.set_time_ms(last.header.time_ms());
+    if (intent.has_transfer()) {
+      *former.mutable_transfer() = intent.transfer();
+    }
     last.added.push_back(CreateControlPart(GetFormerRunsName(position), former, own));
   }
   if (!intent.inherited().runs().empty()) {
@@ -148,11 +165,27 @@ FormerTables LoadFormerTables(const PartTable& table, uint64_t index) {
   for (const PartPointer& part : GetFormerRunParts(table, index)) {
     pb::FormerRuns former;
     ParseControlPart(*part, former);
-    PartTable& loaded = result.tables.emplace_back();
-    DEED_CHECK(loaded.LoadRuns(former.run_set().runs(), former.run_set().shadows()).ok());
+    const PartTable& loaded = result.tables.emplace_back(LoadRunSet(former.run_set()));
     result.has_expired = result.has_expired || loaded.runs().empty();
   }
   return result;
+}
+
+std::optional<TransferredPart> FindTransferredPart(const PartTable& table, std::string_view name,
+                                                   std::string_view version, BlockSet& blocks) {
+  const uint64_t index = ParseVersionIndex(version).value_or(UINT64_MAX);
+  for (const PartPointer& control_part : GetFormerRunParts(table, index)) {
+    pb::FormerRuns former;
+    ParseControlPart(*control_part, former);
+    if (index > former.transfer().max_index()) {
+      continue;
+    }
+    if (PartPointer part = LoadRunSet(former.run_set()).Find(name, blocks);
+        part != nullptr && FormatVersion(part->version()) == version) {
+      return TransferredPart{std::move(part), former.transfer()};
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<pb::FormerRuns> FindOldestFormerRuns(const PartTable& table) {

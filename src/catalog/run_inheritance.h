@@ -1,5 +1,5 @@
-// How a split or a join passes catalog runs to the new shards by reference (S116), and what the old
-// shards keep for the listings of their earlier positions (S117).
+// How a split, a join or a transfer passes catalog runs to the new shards by reference (S116,
+// S152), and what the old shards keep for the listings of their earlier positions (S117).
 #pragma once
 
 #include <optional>
@@ -23,12 +23,19 @@ HashRange GetHashRange(const pb::ShardMap& map, uint32_t shard_number);
 // Returns the runs and the shadows of the visible names of `table`.
 pb::RunSet GetVisibleRuns(const PartTable& table);
 
+// Returns a table with only these runs and shadows, which must be valid.
+PartTable LoadRunSet(const pb::RunSet& runs);
+
 // Adds the share of the shard with `target` to `inherited`. `runs` are from the one with `source`.
 void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target,
                  std::string_view delimiter, pb::RunSet& inherited);
 
-// Lets the resolution of `intent`, a committed split or join, replace the visible runs of `table`
-// by the inherited ones. `last` is its last change, and follows the one that reaches `position`.
+// Returns true if a run leaves `table` or arrives there when `intent` is applied.
+bool ReplacesRuns(const PartTable& table, const pb::Intent& intent);
+
+// Lets the resolution of `intent`, a committed split, join or transfer, replace the visible runs of
+// `table` by the inherited ones. `last` is its last change, and follows the one that reaches
+// `position`.
 void PlanInheritance(const PartTable& table, const pb::Intent& intent, uint64_t position,
                      Change& last);
 
@@ -39,6 +46,16 @@ struct FormerTables {
 
 // Returns the stored parts that have left the shard after the version index `index`.
 FormerTables LoadFormerTables(const PartTable& table, uint64_t index);
+
+// A stored part that has left its namespace, as it was then.
+struct TransferredPart {
+  PartPointer part;
+  pb::Transfer transfer;
+};
+
+// S154. Returns nullopt unless the former runs of a transfer have that version.
+std::optional<TransferredPart> FindTransferredPart(const PartTable& table, std::string_view name,
+                                                   std::string_view version, BlockSet& blocks);
 
 // Returns the oldest former runs that are still retained.
 std::optional<pb::FormerRuns> FindOldestFormerRuns(const PartTable& table);

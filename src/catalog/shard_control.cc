@@ -81,6 +81,8 @@ void ShardControl::AddControlPart(const SerializedPart& part) {
     }
     if (lock.intent.has_map()) {
       lock.mode = pb::ShardRequest::RESHARD;
+    } else if (lock.intent.has_transfer()) {
+      lock.mode = pb::ShardRequest::TRANSFER;
     }
     if (const uint64_t count = lock.intent.version_count(); count > 0) {
       reserved_index_ = std::max(
@@ -129,6 +131,12 @@ bool ShardControl::IsHomeOf(const pb::Request& request) const {
 bool ShardControl::IsResharding() const {
   return locks_.FindPrefixLock([](const Lock& lock) {
     return lock.mode == pb::ShardRequest::RESHARD && lock.state != LockTable::State::kQueued;
+  }) != nullptr;
+}
+
+bool ShardControl::AreRunsLocked() const {
+  return locks_.FindPrefixLock([](const Lock& lock) {
+    return PassesRuns(lock.mode) && lock.state != LockTable::State::kQueued;
   }) != nullptr;
 }
 

@@ -37,6 +37,8 @@ class ShardControl {
   bool IsHomeOf(const pb::Request& request) const;
   // Returns true if a split or a join has read the shard's receipts and is not resolved (S45).
   bool IsResharding() const;
+  // The same for the shard's catalog runs, which a transfer reads too (S115).
+  bool AreRunsLocked() const;
 
   // Returns the reply to a read that `state` cannot answer by itself, or to a CutRequest.
   std::optional<pb::Reply> InterceptRead(const pb::Request& request,

@@ -87,6 +87,7 @@ void Timeline::Merge(const pb::Timeline& later) {
             later.indexes(entry) == later.move_index());
   }
   message_.set_move_index(std::max(message_.move_index(), later.move_index()));
+  RecordTransfer(later.transfer_index());
   RecordFutureTime(later.max_future_time_ms());
   if (later.has_dispute()) {
     AddDispute(later.dispute());

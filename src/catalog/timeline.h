@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -29,6 +30,9 @@ class Timeline {
   void RecordDispute(uint64_t index, uint64_t time_ms, uint64_t own_time_ms);
   // Records the drops of `change`, which is the first one of its transaction.
   void RecordDrops(const pb::Change& change);
+  void RecordTransfer(uint64_t index) {
+    message_.set_transfer_index(std::max(message_.transfer_index(), index));
+  }
   void SetClockRecord(const pb::ClockRecord& record) { *message_.mutable_clock_record() = record; }
   void Merge(const pb::Timeline& later);
 

@@ -11,7 +11,7 @@ std::optional<std::vector<std::string>> GetUsedNames(const pb::Operation& operat
     const bool is_source = mutation.source_namespace() == namespace_name;
     const bool is_target = mutation.target_namespace() == namespace_name;
     if ((is_source || is_target) &&
-        (IsDrop(mutation) || mutation.type() == pb::Mutation::SNAPSHOT)) {
+        (IsDrop(mutation) || IsTransfer(mutation) || mutation.type() == pb::Mutation::SNAPSHOT)) {
       return std::nullopt;
     }
     if (is_target) {

@@ -25,6 +25,14 @@ inline uint64_t GetSequence(const auto& message) {
   return message.sequence() == 0 ? message.version().index() : message.sequence();
 }
 
+// S153: gives `part` the version that it has after a transfer. It keeps its sequence.
+inline void ShiftVersionIndex(uint64_t index_offset, pb::Part& part) {
+  if (index_offset > 0) {
+    part.set_sequence(GetSequence(part));
+    part.mutable_version()->set_index(part.version().index() + index_offset);
+  }
+}
+
 inline std::optional<uint64_t> ParseVersionIndex(std::string_view text) {
   const size_t separator = text.find('-');
   const std::string_view suffix = text.substr(separator + 1);

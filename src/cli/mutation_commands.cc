@@ -1,5 +1,5 @@
-// publish, rename, clone, rm, drop, snapshot, set-properties, delete-namespace, transaction and
-// operation.
+// publish, rename, clone, rm, drop, snapshot, set-properties, delete-namespace,
+// rename-namespace, exchange-namespaces, transaction and operation.
 #include <map>
 #include <memory>
 #include <optional>
@@ -296,6 +296,12 @@ void AddMutationCommands(Program& program) {
                            "Drop a namespace, hide its name and refuse new parts");
   deletion.AddField("--if-version", "if_version", "Require this current version of the properties");
   deletion.AddFlag("--permanent", "permanent", "Do not keep the parts for `deed restore`");
+  MutationCommand(program, "rename-namespace", "rename_namespace",
+                  "Move all parts and the properties of a namespace, and delete it")
+      .AddField("TO_NAMESPACE", "to_namespace", "A namespace without parts and properties");
+  MutationCommand(program, "exchange-namespaces", "exchange_namespaces",
+                  "Exchange all parts and the properties of two namespaces")
+      .AddField("TO_NAMESPACE", "to_namespace", "The other namespace");
   AddTransactionCommand(program);
   AddOperationCommand(program);
   AddOperationIdCommand(program);

@@ -32,6 +32,7 @@ void EventBuilder::AddChange(const Change& change, uint64_t log_id) {
   event.set_time_ms(header.time_ms());
   event.set_try_id(header.try_id());
   event.set_share_count(header.share_count());
+  event.set_is_omitted(header.transfers_runs());  // S152: the record lacks the stored parts.
   if (!header.drop_list().drops().empty()) {
     event.set_dropped_prefix(header.drop_list().drops().rbegin()->prefix());
   }

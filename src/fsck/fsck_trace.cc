@@ -7,9 +7,11 @@
 #include "attempt/listing.h"
 #include "base/names.h"
 #include "catalog/internal_parts.h"
+#include "catalog/run_inheritance.h"
 #include "format/shard_name.h"
 #include "fsck/fsck_catalog.h"
 #include "fsck/shard_group.h"
+#include "fsck/traced_transfers.h"
 #include "gc/index_root.h"
 #include "log/checkpoint.h"
 #include "log/log_evidence.h"
@@ -49,6 +51,9 @@ class Tracer {
     }
     if (progress_.phase() == pb::FsckCheckpoint::LOGS) {
       DEED_CO_RETURN_IF_ERROR(co_await VisitLogs("tracing logs", &Tracer::TraceLogOnce));
+      if (summary_.IsComplete()) {
+        DEED_CO_RETURN_IF_ERROR(co_await CheckTracedTransfers(context_, progress_));
+      }
       progress_.set_phase(pb::FsckCheckpoint::MERGE);
     }
     co_return std::move(summary_);
@@ -290,6 +295,7 @@ class Tracer {
           result.add_log_ids(term.log_id());
         }
       }
+      RecordTransferIntent(group, loader.state(), result);
       return group.SelectTable(result.name());
     };
     const auto add_parts = [&](std::vector<PartPointer> parts) {
@@ -307,6 +313,19 @@ class Tracer {
     };
     co_return co_await ScanShardParts(context_, loader, /*includes_dropped=*/true, add_parts,
                                       select_table);
+  }
+
+  void RecordTransferIntent(const ShardGroup& group, const NamespaceState& state,
+                            pb::FsckCheckpoint::Namespace& result) {
+    const std::optional<pb::Intent> intent = FindTransferIntent(state);
+    if (!intent) {
+      return;
+    }
+    if (!group.IsTransferDecided(intent->try_id())) {
+      result.set_undecided_transfer_id(intent->try_id());
+    } else if (ReplacesRuns(state.part_table(), *intent)) {
+      progress_.add_included_transfer_ids(intent->try_id());
+    }
   }
 
   void RecordNamespace(const pb::FsckCheckpoint::Namespace& result) {
@@ -443,6 +462,7 @@ class Tracer {
     for (const pb::Change& change : segment.changes()) {
       const auto entry = namespaces_.find(change.namespace_name());
       if (entry == namespaces_.end()) {
+        RecordUntracedTransfers(change, progress_);
         continue;
       }
       const Namespace& traced = entry->second;
@@ -457,7 +477,18 @@ class Tracer {
       if (position < std::pair(traced.traced_term, traced.traced_position)) {
         counts_.UndoRunEdits(change);
         counts_.UndoPartChanges(change, is_included);
+        if (change.transfers_runs()) {
+          progress_.add_included_transfer_ids(change.try_id());
+        }
+        if (change.transfers_runs() &&
+            !is_included("")) {  // The first names were traced before it.
+          progress_.add_excluded_transfer_ids(change.try_id());
+        }
+        if (is_included("")) {
+          continue;
+        }
       }
+      RecordUntracedTransfers(change, progress_);
     }
   }
 

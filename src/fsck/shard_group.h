@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,12 +33,20 @@ class ShardGroup {
   // generation. Fails with kUnavailable if its loader has reached a later one.
   Result<PartTable> SelectTable(const std::string& name) const;
 
+  // Returns true if SelectTable applies the intent of this transfer, since it has a decision.
+  bool IsTransferDecided(uint64_t try_id) const { return decided_transfer_ids_.contains(try_id); }
+
   std::map<std::string, Shard>& shards() { return shards_; }
 
  private:
+  // Returns true if it has read the home of another transfer, so the shards must be loaded again.
+  Task<bool> ReadTransferDecisions();
+
   FsckContext& context_;
   std::map<std::string, Shard> shards_;
   pb::ShardMap map_;
+  std::set<uint64_t> read_transfer_ids_;
+  std::set<uint64_t> decided_transfer_ids_;
 };
 
 }  // namespace deed

@@ -21,8 +21,10 @@ constexpr size_t kIndexesPerPrefetch = 32;
 constexpr Duration kCatalogStepTimeout = 60s;
 constexpr Duration kCatalogRetryDelay = 5s;
 
-uint32_t GetShardGeneration(const ShardLeader& shard) {
-  return GetCurrentGeneration(shard.control().map());
+// Returns the position of the latest split, join or transfer, each of which replaces the runs.
+uint64_t GetInheritanceIndex(const ShardLeader& shard) {
+  const pb::Timeline& timeline = shard.state().timeline().message();
+  return std::max(timeline.move_index(), timeline.transfer_index());
 }
 
 std::span<const CatalogTier> SelectDueTiers(ShardLeader& shard, const CatalogTuning& tuning) {
@@ -174,7 +176,7 @@ Task<Status> CatalogMaintainer::RewriteShard(SessionPointer session, ShardLeader
   const PartTable& table = shard->state().part_table();
   while (!table.shadows().empty() && work.flushed_change_count < change_count) {
     DEED_CO_RETURN_IF_ERROR(
-        co_await WaitUntilEditable(*session, shard, GetShardGeneration(*shard)));
+        co_await WaitUntilEditable(*session, shard, GetInheritanceIndex(*shard)));
     DEED_CO_RETURN_IF_ERROR(co_await FlushShard(session, shard));
   }
   while (!work.busy_tiers.empty()) {
@@ -187,14 +189,14 @@ Task<Status> CatalogMaintainer::FlushShards(SessionPointer session,
                                             std::vector<ShardLeaderPointer> shards) {
   struct Job {
     std::vector<CatalogEntry> entries;
-    uint32_t generation = 0;
+    uint64_t inheritance_index = 0;
     std::optional<uint64_t> change_count = {};  // Of the shard, if the job has all its entries.
     size_t run_count = 0;
   };
   DEED_CO_RETURN_IF_ERROR(co_await session->WaitUntilIdle(kNoDeadline));
   std::erase_if(shards, [&](const ShardLeaderPointer& shard) {
     return session->Find(shard->id()) != shard || shard->catalog_work().is_flushing ||
-           shard->control().IsResharding() || shard->state().part_table().flushable_bytes() == 0;
+           shard->control().AreRunsLocked() || shard->state().part_table().flushable_bytes() == 0;
   });
   auto jobs = std::make_shared<std::vector<Job>>();
   for (const ShardLeaderPointer& shard : shards) {
@@ -202,7 +204,7 @@ Task<Status> CatalogMaintainer::FlushShards(SessionPointer session,
     const PartTable& table = shard->state().part_table();
     const bool is_whole = table.flushable_bytes() <= tuning_.max_flush_bytes;
     jobs->push_back({CaptureFlushEntries(table, is_whole ? SIZE_MAX : tuning_.max_flush_bytes),
-                     GetShardGeneration(*shard),
+                     GetInheritanceIndex(*shard),
                      is_whole ? std::optional(shard->change_count()) : std::nullopt});
   }
   const absl::Cleanup end_flush = [&] {
@@ -238,7 +240,7 @@ Task<Status> CatalogMaintainer::FlushShards(SessionPointer session,
     const auto runs =
         std::exchange(unlisted_runs, unlisted_runs.subspan(job.run_count)).first(job.run_count);
     Change change = shard.CreateChange();
-    if ((co_await WaitUntilEditable(*session, shards[index], job.generation)).ok() &&
+    if ((co_await WaitUntilEditable(*session, shards[index], job.inheritance_index)).ok() &&
         PlanFlush(shard.state().part_table(), job.entries, {runs.begin(), runs.end()}, change)) {
       runtime_.Count<"catalog.flushes">();
       runtime_.Count<"catalog.kept_shadows">(change.header.catalog_edit().shadows_size());
@@ -268,7 +270,7 @@ Task<Status> CatalogMaintainer::CompactTiers(SessionPointer session, ShardLeader
     work.busy_tiers.erase(tiers.front().GetNumber());
     work.compaction_ended.NotifyAll();
   };
-  const uint32_t generation = GetShardGeneration(*shard);
+  const uint64_t inheritance_index = GetInheritanceIndex(*shard);
   const bool has_oldest_tier = &tiers.back() == &list.tiers().back();
   const CompactionPlan plan = PlanCompaction(
       tiers, rewrites_all ? UINT64_MAX : tuning_.runs.run_bytes / 2, has_oldest_tier);
@@ -294,7 +296,7 @@ Task<Status> CatalogMaintainer::CompactTiers(SessionPointer session, ShardLeader
     run.set_tier(tiers.back().GetNumber());
     *edit.add_added_runs() = std::move(run);
   }
-  DEED_CO_RETURN_IF_ERROR(co_await WaitUntilEditable(*session, shard, generation));
+  DEED_CO_RETURN_IF_ERROR(co_await WaitUntilEditable(*session, shard, inheritance_index));
   runtime_.Count<"catalog.compactions">();
   runtime_.Count<"catalog.kept_runs">(plan.kept_runs.size());
   session->Append({.changes = {std::move(change)}});
@@ -377,19 +379,20 @@ Task<Status> CatalogMaintainer::StorePack(std::span<BuiltCatalogRun> runs, bool 
   co_return Status();
 }
 
-// S115: a split or a join has read the runs and the resident entries, and replaces them. After a
-// success, the caller may append an edit until it suspends.
+// S115: a split, a join or a transfer has read the runs and the resident entries, and replaces
+// them. After a success, the caller may append an edit until it suspends.
 Task<Status> CatalogMaintainer::WaitUntilEditable(LogSession& session,
                                                   const ShardLeaderPointer& shard,
-                                                  uint32_t generation) {
-  while (session.Find(shard->id()) == shard && GetShardGeneration(*shard) == generation) {
-    if (session.CanAppend(shard->id()) && !shard->control().IsResharding()) {
+                                                  uint64_t inheritance_index) {
+  while (session.Find(shard->id()) == shard && GetInheritanceIndex(*shard) == inheritance_index) {
+    if (session.CanAppend(shard->id()) && !shard->control().AreRunsLocked()) {
       co_return Status();
     }
     co_await Sleep(runtime_, interval_ / 4);
   }
   runtime_.Count<"catalog.abandoned_edits">();
-  co_return MakeError(StatusCode::kUnavailable, "{} has another leader or generation",
+  co_return MakeError(StatusCode::kUnavailable,
+                      "{} has another leader, or has inherited other runs",
                       QuoteText(FormatShardName(shard->namespace_name())));
 }
 

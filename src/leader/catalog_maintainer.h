@@ -53,7 +53,7 @@ class CatalogMaintainer {
                          bool caches_blocks, StoredRuns& stored);
   Task<Status> StorePack(std::span<BuiltCatalogRun> runs, bool caches_blocks, StoredRuns& stored);
   Task<Status> WaitUntilEditable(LogSession& session, const ShardLeaderPointer& shard,
-                                 uint32_t generation);
+                                 uint64_t inheritance_index);
 
   Runtime& runtime_;
   const CatalogTuning tuning_;

@@ -21,6 +21,7 @@ pb::Change SelectFeedFields(const pb::Change& header) {
                                                       : header.time_ms());
   fields.set_try_id(header.try_id());
   fields.set_share_count(header.share_count());
+  fields.set_transfers_runs(header.transfers_runs());
   if (header.has_move_target()) {
     *fields.mutable_move_target() = header.move_target();
   }

@@ -16,16 +16,17 @@ bool HasOnlyLiveParts(const ShardLeader& shard) {
   return !shard.HasTries() && !table.has_drops() && !HasRetainedContent(table);
 }
 
-// The parts of a split or a join keep their spans as they are, so their epochs are unknown.
+// The parts of a split, a join or a transfer keep their spans as they are, so their epochs are
+// unknown.
 bool MovesParts(const Change& change) {
   const auto is_move_intent = [](const PartPointer& part) {
     pb::Intent intent;
     if (part->name().starts_with(kIntentPrefix)) {
       ParseControlPart(*part, intent);
     }
-    return intent.has_map();
+    return intent.has_map() || intent.has_transfer();
   };
-  return change.header.is_move() ||
+  return change.header.is_move() || change.header.is_transfer() ||
          (change.header.is_relocation() && std::ranges::any_of(change.added, is_move_intent));
 }
 

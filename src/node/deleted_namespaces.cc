@@ -4,24 +4,21 @@
 #include <set>
 #include <utility>
 
+#include "base/names.h"
 #include "deed/limits.h"
 #include "node/node_components.h"
-#include "node/node_core.h"
 #include "pool/namespace_listing.h"
-#include "routing/operation_validation.h"
-#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
 
-constexpr size_t kMaxPropertyReadsInFlight = 256;
 // A small page must not pass a long run of deleted names one round trip at a time.
 constexpr size_t kMinRefillNameCount = 1000;
 
 // Removes the deleted ones from the sorted `names`.
 Task<Status> RemoveDeletedNames(NodeComponents& node, std::vector<std::string>& names,
                                 TimePoint deadline) {
-  std::vector<std::string> candidates;
+  std::set<std::string> hidden_names{kDeletionNamespace};
   ListOptions options{.start_after = names.front().substr(0, names.front().size() - 1),
                       .limit = kMaxListLimit};
   for (bool is_truncated = true; is_truncated && options.start_after < names.back();) {
@@ -30,52 +27,16 @@ Task<Status> RemoveDeletedNames(NodeComponents& node, std::vector<std::string>& 
     for (const PartInfo& part : page.parts) {
       options.start_after = part.name;
       if (std::ranges::binary_search(names, part.name)) {
-        candidates.push_back(part.name);
+        hidden_names.insert(part.name);
       }
     }
     is_truncated = page.is_truncated;
   }
-  std::set<std::string> hidden_names{kDeletionNamespace};
-  const auto check = [&](size_t index) -> Task<Status> {
-    DEED_CO_ASSIGN_OR_RETURN(
-        const pb::Properties properties,
-        co_await node.sharded_reader.ReadProperties(candidates[index], deadline));
-    if (properties.is_deleted()) {
-      hidden_names.insert(candidates[index]);
-    }
-    co_return Status();
-  };
-  DEED_CO_RETURN_IF_ERROR(
-      co_await RunInParallel(node.runtime, candidates.size(), kMaxPropertyReadsInFlight, check));
   std::erase_if(names, [&](const std::string& name) { return hidden_names.contains(name); });
   co_return Status();
 }
 
 }  // namespace
-
-bool HasDeletion(const pb::Operation& operation) {
-  return std::ranges::count(operation.mutations(), pb::Mutation::DELETE_NAMESPACE,
-                            &pb::Mutation::type) > 0;
-}
-
-Task<Status> AnnounceDeletions(NodeCore& node, const pb::Operation& operation,
-                               std::chrono::milliseconds timeout) {
-  Transaction transaction{.timeout = timeout};
-  for (const pb::Mutation& mutation : operation.mutations()) {
-    if (mutation.type() != pb::Mutation::DELETE_NAMESPACE) {
-      continue;
-    }
-    transaction.mutations.emplace_back(Put{.namespace_name = kDeletionNamespace,
-                                           .name = mutation.source_namespace(),
-                                           .ignore_existing = true,
-                                           .is_empty = true});
-  }
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await node.Commit(std::move(transaction)));
-  co_return outcome.kind == OutcomeKind::kCommitted
-      ? Status()
-      : MakeError(StatusCode::kUnavailable, "cannot write {}: {}", kDeletionNamespace,
-                  outcome.message);
-}
 
 Task<Result<NamespacePage>> ListUndeletedNamespaces(NodeComponents& node, ListOptions options,
                                                     TimePoint deadline) {

@@ -291,13 +291,6 @@ Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller,
   const std::optional<OperationId>& given_id = transaction.operation_id;
   OperationId id = given_id ? *given_id : CreateOperationId();
   const std::string home = encoded.home;
-  if (HasDeletion(encoded.operation)) {
-    const Status status = co_await AnnounceDeletions(*this, encoded.operation, transaction.timeout);
-    if (!status.ok()) {
-      co_return IsTransient(status.code()) ? Result(MakeUnresolvedOutcome(id, home, status))
-                                           : status;
-    }
-  }
   co_return co_await RunSubmission(components_->submitter.Submit(std::move(encoded), id, !given_id,
                                                                  GetDeadline(transaction.timeout)),
                                    id, home);

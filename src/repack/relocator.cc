@@ -126,9 +126,9 @@ Record Relocator::PlanRelocation(std::span<const PartReference>& references, con
     const std::string& namespace_name = references.front().namespace_name;
     manifest_bytes += references.front().part->GetFields().content.files.size();
     const ShardLeaderPointer shard = session_.Find(ShardId(namespace_name));
-    // S115: a split or a join has read the runs, and passes them on as they are.
+    // S115: a split, a join or a transfer has read the runs, and passes them on as they are.
     if (shard == nullptr ||
-        (!shard->state().part_table().runs().empty() && shard->control().IsResharding())) {
+        (!shard->state().part_table().runs().empty() && shard->control().AreRunsLocked())) {
       continue;
     }
     // S23: the record replaces the locations that the name has now.

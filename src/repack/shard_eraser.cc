@@ -24,7 +24,7 @@ bool HasIntentBelow(const ShardLeader& shard, Epoch epoch) {
 // Returns true if the shard has references that no relocation can move.
 bool HasUnmovableParts(const ShardLeader& shard) {
   const PartTable& table = shard.state().part_table();
-  return table.has_drops() || HasFormerRuns(table) || shard.control().IsResharding();
+  return table.has_drops() || HasFormerRuns(table) || shard.control().AreRunsLocked();
 }
 
 uint64_t GetStagedErasedEpoch(const PartTable& table) {

@@ -10,6 +10,7 @@
 #include "base/names.h"
 #include "catalog/internal_parts.h"
 #include "catalog/manifest.h"
+#include "catalog/run_inheritance.h"
 #include "catalog/version.h"
 #include "data/extent_reader.h"
 #include "data/upload_session.h"
@@ -52,6 +53,27 @@ Task<Status> AddPartsOfScope(FsckContext& context, std::string_view shard, const
     }
   }
   co_return Status();
+}
+
+// Returns the runs that leave a namespace if `change` ends the resolution of one of the tries
+// (S152).
+std::optional<pb::RunSet> FindTransferredRuns(const pb::Change& change,
+                                              const std::set<uint64_t>& try_ids) {
+  const auto is_intent = [&](const pb::Part& part) {
+    return part.name().starts_with(kIntentPrefix) && try_ids.contains(ParseTryId(part.name()));
+  };
+  if (std::ranges::none_of(change.removed(), is_intent)) {
+    return std::nullopt;
+  }
+  for (const pb::Part& added : change.added()) {
+    if (const PartPointer part = SerializePart(added);
+        added.name().starts_with(kFormerRunsPrefix) && ValidateControlPart(*part).ok()) {
+      pb::FormerRuns former;
+      ParseControlPart(*part, former);
+      return former.has_transfer() ? std::optional(former.run_set()) : std::nullopt;
+    }
+  }
+  return std::nullopt;
 }
 
 std::string GetCopyName(const UnboundPart& removed) {
@@ -215,8 +237,12 @@ Task<Result<std::vector<UnboundPart>>> FindRemovedParts(FsckContext& context,
   }
   // The logs are read a second time, so that only these manifests stay in memory.
   const std::set<uint64_t> try_ids = transactions.ListDividedTries();
+  std::vector<std::pair<std::string, pb::RunSet>> transferred_runs;
   const auto add_parts = [&](const pb::Segment& segment) {
     for (const pb::Change& change : segment.changes()) {
+      if (std::optional<pb::RunSet> runs = FindTransferredRuns(change, try_ids)) {
+        transferred_runs.emplace_back(change.namespace_name(), *std::move(runs));
+      }
       for (const pb::Part& part : change.removed()) {
         if (try_ids.contains(change.try_id())) {
           AddPart(change.namespace_name(), SerializePart(part), parts);
@@ -225,6 +251,14 @@ Task<Result<std::vector<UnboundPart>>> FindRemovedParts(FsckContext& context,
     }
   };
   DEED_CO_RETURN_IF_ERROR(co_await directory.VisitRecentSegments(add_parts));
+  pb::Scope all_names;
+  all_names.add_prefixes("");
+  for (const auto& [shard, runs] : transferred_runs) {
+    const Status status =
+        co_await AddPartsOfScope(context, shard, LoadRunSet(runs), all_names, parts);
+    DEED_CO_RETURN_IF_ERROR(context.IsDamage(status) ? Status()
+                                                     : status);  // They may be collected.
+  }
   co_return parts;
 }
 

@@ -91,9 +91,7 @@ struct MutationEncoder {
   }
 
   void operator()(const Snapshot& snapshot) const {
-    pb::Mutation& mutation = Add(pb::Mutation::SNAPSHOT, {});
-    mutation.set_source_namespace(snapshot.namespace_name);
-    mutation.set_target_namespace(snapshot.to_namespace);
+    AddWithNamespaces(pb::Mutation::SNAPSHOT, snapshot);
   }
 
   void operator()(const SetProperties& set) const {
@@ -112,6 +110,20 @@ struct MutationEncoder {
     pb::Mutation& mutation = Add(pb::Mutation::DELETE_NAMESPACE, deletion.if_version);
     mutation.set_source_namespace(deletion.namespace_name);
     mutation.set_is_permanent(deletion.is_permanent);
+  }
+
+  void operator()(const RenameNamespace& rename) const {
+    AddWithNamespaces(pb::Mutation::RENAME_NAMESPACE, rename);
+  }
+
+  void operator()(const ExchangeNamespaces& exchange) const {
+    AddWithNamespaces(pb::Mutation::EXCHANGE_NAMESPACES, exchange);
+  }
+
+  void AddWithNamespaces(pb::Mutation::Type type, const auto& source) const {
+    pb::Mutation& mutation = Add(type, {});
+    mutation.set_source_namespace(source.namespace_name);
+    mutation.set_target_namespace(source.to_namespace);
   }
 
   pb::Mutation& Add(pb::Mutation::Type type, const std::optional<std::string>& if_version) const {
@@ -158,7 +170,9 @@ EncodedTransaction EncodeUnchecked(const std::vector<Mutation>& mutations) {
 
 bool IsBulkMutation(const Mutation& mutation) {
   return std::holds_alternative<Drop>(mutation) || std::holds_alternative<Snapshot>(mutation) ||
-         std::holds_alternative<DeleteNamespace>(mutation);
+         std::holds_alternative<DeleteNamespace>(mutation) ||
+         std::holds_alternative<RenameNamespace>(mutation) ||
+         std::holds_alternative<ExchangeNamespaces>(mutation);
 }
 
 size_t CountMutations(const std::vector<Mutation>& mutations) {
@@ -211,6 +225,7 @@ Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutati
       return mutations.size() == 1 ? status : AddContext(status, fmt::format("mutation {}", index));
     }
   }
+  DEED_RETURN_IF_ERROR(ValidateTransfers(encoded.operation));
   if (const size_t count = GetMutatedNamespaces(encoded.operation).size();
       count > kMaxNamespacesPerTransaction) {
     return MakeError(StatusCode::kTooLarge,

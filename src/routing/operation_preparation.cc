@@ -65,7 +65,7 @@ Preparation::Need Preparation::CollectNamespaces(TimePoint now) {
   if (!input.blocks->is_complete()) {
     return Need::kBlocks;
   }
-  Need need = Need::kNothing;
+  Need need = MayDeleteNamespace(operation) ? Need::kIntents : Need::kNothing;
   for (auto name = locked_names.begin(); name != locked_names.end() && need == Need::kNothing;) {
     need = CollectLockedNamespace(*name++, now);
   }
@@ -96,6 +96,11 @@ Preparation::Need Preparation::CollectNamespaces(TimePoint now) {
 Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, TimePoint now) {
   const ShardLeaderPointer shard = session->Find(name == input.home ? home_id : ShardId(name));
   if (shard == nullptr) {
+    return Need::kIntents;
+  }
+  // S144: the markers of deleted namespaces change only under the locks of a try.
+  if (shard->control().properties().is_deleted() &&
+      GetNamespacesWithNewProperties(operation).contains(name)) {
     return Need::kIntents;
   }
   const bool is_across_namespaces = UsesSeveralNamespaces(operation);

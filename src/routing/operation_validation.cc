@@ -1,5 +1,6 @@
 #include "routing/operation_validation.h"
 
+#include <map>
 #include <set>
 #include <utility>
 
@@ -48,14 +49,32 @@ Status ValidateAttributes(const auto& message, size_t max_byte_count) {
   return {};
 }
 
+Status CheckMayHaveProperties(const std::string& namespace_name) {
+  if (IsInternalNamespace(namespace_name) || IsMarkerNamespace(namespace_name)) {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "namespace {} is internal; it has no properties and cannot be deleted or renamed",
+        QuoteText(namespace_name));
+  }
+  return {};
+}
+
+Status ValidateTransfer(const pb::Mutation& mutation) {
+  if (mutation.source_namespace() == mutation.target_namespace()) {
+    return MakeError(StatusCode::kInvalidArgument, "to_namespace must differ from namespace");
+  }
+  if (!mutation.source_name().empty() || !mutation.target_name().empty() ||
+      mutation.ignore_existing()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the rename of a namespace has no part name and no flag");
+  }
+  DEED_RETURN_IF_ERROR(CheckMayHaveProperties(mutation.source_namespace()));
+  return CheckMayHaveProperties(mutation.target_namespace());
+}
+
 Status ValidateProperties(const pb::Mutation& mutation) {
   const pb::Properties& properties = mutation.properties();
-  if (IsInternalNamespace(mutation.source_namespace()) ||
-      IsMarkerNamespace(mutation.source_namespace())) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "namespace {} is internal; it has no properties and cannot be deleted",
-                     QuoteText(mutation.source_namespace()));
-  }
+  DEED_RETURN_IF_ERROR(CheckMayHaveProperties(mutation.source_namespace()));
   if (properties.max_shard_count() > kMaxShardCount) {
     return MakeError(StatusCode::kInvalidArgument, "max_shards is {}; it must be 0 to {}",
                      properties.max_shard_count(), kMaxShardCount);
@@ -67,14 +86,13 @@ Status ValidateProperties(const pb::Mutation& mutation) {
   return ValidateAttributes(properties, kMaxPropertyBytes);
 }
 
-// S144: a listing hides a deleted namespace only while its part in kDeletionNamespace exists.
+// S144: a listing hides exactly the namespaces that have a part in kDeletionNamespace.
 Status CheckKeepsDeletionMarkers(const pb::Mutation& mutation) {
   const pb::Mutation::Type type = mutation.type();
   const bool only_reads_source = type == pb::Mutation::REQUIRE || type == pb::Mutation::CLONE ||
                                  type == pb::Mutation::SNAPSHOT;
-  const bool only_adds_marker = type == pb::Mutation::PUT && mutation.ignore_existing();
   if ((mutation.source_namespace() == kDeletionNamespace && !only_reads_source) ||
-      (mutation.target_namespace() == kDeletionNamespace && !only_adds_marker)) {
+      mutation.target_namespace() == kDeletionNamespace) {
     return MakeError(StatusCode::kInvalidArgument,
                      "namespace {} is internal; listings need its parts to omit deleted namespaces",
                      QuoteText(kDeletionNamespace));
@@ -98,8 +116,8 @@ Status ValidateSpan(const pb::Span& span, size_t payload_size) {
 Status ValidateMutation(const pb::Mutation& mutation) {
   DEED_RETURN_IF_ERROR(CheckKeepsDeletionMarkers(mutation));
   const pb::Mutation::Type type = mutation.type();
-  const bool has_names =
-      !IsDrop(mutation) && !UsesProperties(mutation) && type != pb::Mutation::SNAPSHOT;
+  const bool has_names = !IsDrop(mutation) && !UsesProperties(mutation) && !IsTransfer(mutation) &&
+                         type != pb::Mutation::SNAPSHOT;
   const bool has_source_name = has_names || !mutation.source_name().empty();
   if (type == pb::Mutation::CONCATENATE) {
     DEED_RETURN_IF_ERROR(ValidateSources(mutation));
@@ -113,6 +131,9 @@ Status ValidateMutation(const pb::Mutation& mutation) {
     DEED_RETURN_IF_ERROR(ValidateLocation(type == pb::Mutation::PUT ? "" : "to_",
                                           mutation.target_namespace(),
                                           has_names ? &mutation.target_name() : nullptr));
+  }
+  if (IsTransfer(mutation)) {
+    DEED_RETURN_IF_ERROR(ValidateTransfer(mutation));
   }
   if (mutation.has_if_version()) {
     DEED_RETURN_IF_ERROR(ValidateName("if_version", mutation.if_version(), kMaxVersionBytes));
@@ -139,6 +160,32 @@ Status ValidateMutation(const pb::Mutation& mutation) {
                      mutation.sequence(), kMaxSequence);
   }
   return ValidateAttributes(mutation, kMaxAttributeBytes);
+}
+
+// The delimiter by which the parts are divided among shards must move with them, so new properties
+// may only follow.
+Status ValidateTransfers(const pb::Operation& operation) {
+  std::map<std::string_view, int> last_transfer_indexes;  // By namespace.
+  for (int index = 0; index < operation.mutations_size(); ++index) {
+    if (const pb::Mutation& mutation = operation.mutations(index); IsTransfer(mutation)) {
+      last_transfer_indexes[mutation.source_namespace()] = index;
+      last_transfer_indexes[mutation.target_namespace()] = index;
+    }
+  }
+  for (const auto& [name, last_index] : last_transfer_indexes) {
+    for (int index = 0; index < operation.mutations_size(); ++index) {
+      const pb::Mutation& mutation = operation.mutations(index);
+      if ((mutation.source_namespace() == name || mutation.target_namespace() == name) &&
+          !IsTransfer(mutation) && mutation.type() != pb::Mutation::REQUIRE_PROPERTIES &&
+          (mutation.type() != pb::Mutation::SET_PROPERTIES || index < last_index)) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         "mutation {}: the transaction renames or exchanges namespace {}, so it "
+                         "can only require its properties, or set them afterwards",
+                         index, QuoteText(name));
+      }
+    }
+  }
+  return {};
 }
 
 Status ValidateShardRequest(const pb::ShardRequest& request, size_t payload_size) {
@@ -182,7 +229,7 @@ Status ValidatePeerOperation(const pb::Operation& operation, const std::string& 
     return MakeError(StatusCode::kInvalidArgument, "{} is not the home of the operation",
                      QuoteText(home));
   }
-  return {};
+  return ValidateTransfers(operation);
 }
 
 }  // namespace deed

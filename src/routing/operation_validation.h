@@ -8,12 +8,11 @@
 
 namespace deed {
 
-// Has an empty part for each namespace that may be deleted, so a listing reads only their
-// properties.
-inline constexpr const char* kDeletionNamespace = ".deed-deleted";
-
 // Fails if a field is malformed or exceeds its limit.
 Status ValidateMutation(const pb::Mutation& mutation);
+
+// Fails if another mutation uses the parts of a namespace that is renamed or exchanged.
+Status ValidateTransfers(const pb::Operation& operation);
 
 // Fails unless `operation`, which a peer sent to `home`, is safe to plan and to log.
 Status ValidatePeerOperation(const pb::Operation& operation, const std::string& home,

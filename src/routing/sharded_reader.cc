@@ -8,6 +8,7 @@
 #include "catalog/internal_parts.h"
 #include "catalog/outcome_search.h"
 #include "catalog/queries.h"
+#include "catalog/version.h"
 #include "format/shard_name.h"
 #include "routing/outcome_fanout.h"
 #include "runtime/combinators.h"
@@ -118,6 +119,9 @@ Task<Result<PartPointer>> ShardedReader::ReadResolvedPart(const pb::Request& req
                                                           Result<pb::Reply> reply,
                                                           TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(reply.status());
+  if (!reply->parts().empty() && reply->has_transfer()) {
+    co_return co_await FollowTransfer(request, reply->transfer(), reply->parts(0), deadline);
+  }
   if (!reply->parts().empty()) {
     co_return SerializePart(reply->parts(0));
   }
@@ -125,6 +129,27 @@ Task<Result<PartPointer>> ShardedReader::ReadResolvedPart(const pb::Request& req
     co_return PartPointer();
   }
   co_return co_await reader_.ReadReplacedVersion(request, reply->removal_slot(), deadline);
+}
+
+// S154: the target has the references of the part, and may have moved its files since.
+Task<Result<PartPointer>> ShardedReader::FollowTransfer(pb::Request request, pb::Transfer transfer,
+                                                        pb::Part summary, TimePoint deadline) {
+  runtime_.Count<"shard.followed_transfers">();
+  pb::Version version = summary.version();
+  version.set_index(version.index() + transfer.index_offset());
+  request.mutable_resolve()->set_version(FormatVersion(version));
+  request.mutable_resolve()->clear_is_from_history();
+  const Result<PartPointer> moved =
+      co_await ResolveInOwner(transfer.target_namespace(), std::move(request), deadline);
+  if (moved.ok() ? *moved == nullptr : moved.code() == StatusCode::kExpired) {
+    co_return MakeError(StatusCode::kExpired, "version {} of part {} is no longer retained",
+                        QuoteText(FormatVersion(summary.version())), QuoteText(summary.name()));
+  }
+  DEED_CO_RETURN_IF_ERROR(moved.status());
+  PartFields fields = (*moved)->GetFields();
+  fields.index = summary.version().index();
+  fields.bound_index = summary.version().bound_index();
+  co_return SerializePart(fields);
 }
 
 // The history of a version stays in the shard that replaced it. `error` is the current owner's

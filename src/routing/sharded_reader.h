@@ -82,6 +82,8 @@ class ShardedReader {
   Task<Result<bool>> HasDecision(const pb::Intent& intent, TimePoint deadline);
   Task<Result<PartPointer>> ReadResolvedPart(const pb::Request& request, Result<pb::Reply> reply,
                                              TimePoint deadline);
+  Task<Result<PartPointer>> FollowTransfer(pb::Request request, pb::Transfer transfer,
+                                           pb::Part summary, TimePoint deadline);
   Task<Result<PartPointer>> SearchEarlierOwners(pb::Request request, Status error,
                                                 TimePoint deadline);
   // Returns nullopt if the shards have changed meanwhile.

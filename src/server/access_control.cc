@@ -29,6 +29,12 @@ struct MutationChecker {
   Status operator()(const DeleteNamespace& deletion) const {
     return CheckWrite(deletion.namespace_name);
   }
+  Status operator()(const RenameNamespace& rename) const {
+    return CheckBoth(Permission::kWrite, rename);
+  }
+  Status operator()(const ExchangeNamespaces& exchange) const {
+    return CheckBoth(Permission::kWrite, exchange);
+  }
 
   Status CheckWrite(const std::string& name) const { return scope.Check(Permission::kWrite, name); }
 

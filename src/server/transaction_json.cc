@@ -114,11 +114,18 @@ Result<Mutation> DecodeMutation(const Json& json, const UploadFinder& find_uploa
   } else if (type == "delete_namespace") {
     mutation = DeleteNamespace{fields.ReadRequired("namespace"), fields.ReadOptional("if_version"),
                                fields.ReadFlag("permanent")};
+  } else if (type == "rename_namespace") {
+    mutation =
+        RenameNamespace{fields.ReadRequired("namespace"), fields.ReadRequired("to_namespace")};
+  } else if (type == "exchange_namespaces") {
+    mutation =
+        ExchangeNamespaces{fields.ReadRequired("namespace"), fields.ReadRequired("to_namespace")};
   } else {
     fields.Fail(
         "type",
         fmt::format("must be put, remove, rename, clone, concatenate, require, drop, snapshot, "
-                    "set_properties, require_properties or delete_namespace, not {}",
+                    "set_properties, require_properties, delete_namespace, rename_namespace or "
+                    "exchange_namespaces, not {}",
                     QuoteText(type)));
     return fields.GetStatus();
   }

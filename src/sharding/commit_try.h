@@ -43,6 +43,9 @@ class CommitTry {
   // `operation_id`, if there is one, waits for the resolutions (S47).
   Change Decide(std::string operation_id = {});
 
+  // Releases the locks and the intents, after which LockShares may start again.
+  void Abort();
+
   ShareMap& shares() { return shares_; }
   const SessionPointer& session() const { return session_; }
   const ShardLeaderPointer& home() const { return home_; }
@@ -58,7 +61,6 @@ class CommitTry {
   Task<Status> PrepareShare(const ShardId& shard, ShardShare& share, Epoch pin, const Cord& payload,
                             TimePoint deadline);
   Task<Status> SendPrepare(PeerRequest request, ShardShare& share, TimePoint deadline);
-  void Abort();
 
   const Dependencies& dependencies_;
   Runtime& runtime_ = dependencies_.runtime;

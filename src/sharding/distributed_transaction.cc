@@ -1,11 +1,13 @@
 #include "sharding/distributed_transaction.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
+#include "base/names.h"
+#include "catalog/file_list.h"
 #include "catalog/partner_table.h"
 #include "catalog/work_budget.h"
+#include "format/shard_name.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -15,7 +17,7 @@ bool IsSmallPlan(const pb::Operation& operation, const PlannerInput& input,
                  const ShareMap& shares) {
   WorkBudget budget(input.max_parts_per_change);
   const auto spend = [&](const PartPointer& part) {
-    return budget.SpendOnParts(1) && budget.SpendOnRebuilding(part->bytes().size());
+    return budget.SpendOnParts(1) && budget.SpendOnRebuilding(GetPlainBytes(*part));
   };
   return budget.SpendOnParts(operation.mutations_size()) &&
          std::ranges::all_of(
@@ -24,6 +26,14 @@ bool IsSmallPlan(const pb::Operation& operation, const PlannerInput& input,
          std::ranges::all_of(shares, [&](const auto& entry) {
            return std::ranges::all_of(entry.second.read_parts, spend);
          });
+}
+
+bool RecreatesNamespace(const pb::Operation& operation, const ShareMap& shares) {
+  return std::ranges::any_of(shares, [&](const auto& entry) {
+    return entry.second.locked.properties().is_deleted() &&
+           GetNamespacesWithNewProperties(operation).contains(
+               std::string(GetNamespaceOfShard(entry.first.namespace_name())));
+  });
 }
 
 // S74. Each of these shares logs a change with its resolution.
@@ -49,15 +59,11 @@ Task<Status> DistributedTransaction::Prepare(const PeerRequest& request,
   const pb::Operation& operation = request.message.execute();
   const std::string home_namespace = input.home;
   dependencies_.maps.Update(home_namespace, try_.home()->control().map());
-  NamespaceMaps maps;
-  for (const std::string& name : namespace_names) {
-    maps[name] = dependencies_.maps.Get(name);
-  }
-  try_.shares() = DivideLocks(operation, maps);
-  DEED_CO_RETURN_IF_ERROR(co_await try_.LockShares(deadline));
+  DEED_CO_ASSIGN_OR_RETURN(const NamespaceMaps maps,
+                           co_await LockNamespaces(operation, namespace_names, deadline));
   // S69: later than the transactions that it has waited for.
   input.time_ms = std::max(input.time_ms, try_.CreateTimestampMs());
-  co_await PlanOperation(operation, std::move(input), maps);
+  DEED_CO_RETURN_IF_ERROR(co_await PlanOperation(operation, std::move(input), maps));
   AddPartnerIds(try_.shares());
   std::optional<Epoch> pin = copy_pin;
   if (operation.has_pin()) {
@@ -68,18 +74,43 @@ Task<Status> DistributedTransaction::Prepare(const PeerRequest& request,
   co_return Status();
 }
 
-Task<> DistributedTransaction::PlanOperation(const pb::Operation& operation, PlannerInput input,
-                                             const NamespaceMaps& maps) {
+// S144: only the locked shards know whether the operation creates a deleted namespace again.
+Task<Result<NamespaceMaps>> DistributedTransaction::LockNamespaces(const pb::Operation& operation,
+                                                                   std::set<std::string> names,
+                                                                   TimePoint deadline) {
+  if (MayDeleteNamespace(operation)) {
+    names.insert(kDeletionNamespace);
+  }
+  while (true) {
+    NamespaceMaps maps;
+    for (const std::string& name : names) {
+      maps[name] = dependencies_.maps.Get(name);
+    }
+    try_.shares() = DivideLocks(operation, maps);
+    DEED_CO_RETURN_IF_ERROR(co_await try_.LockShares(deadline));
+    if (!RecreatesNamespace(operation, try_.shares()) || !names.insert(kDeletionNamespace).second) {
+      co_return maps;
+    }
+    try_.Abort();
+  }
+}
+
+Task<Status> DistributedTransaction::PlanOperation(const pb::Operation& operation,
+                                                   PlannerInput input, const NamespaceMaps& maps) {
   if (IsSmallPlan(operation, input, try_.shares())) {
-    receipt_ = PlanShares(operation, std::move(input), maps, try_.shares());
-    co_return;
+    DEED_CO_ASSIGN_OR_RETURN(receipt_,
+                             PlanShares(operation, std::move(input), maps, try_.shares()));
+    co_return Status();
   }
   auto plan = [operation, input = std::move(input), maps,
                shares = std::move(try_.shares())]() mutable {
-    pb::Receipt receipt = PlanShares(operation, std::move(input), maps, shares);
+    Result<pb::Receipt> receipt = PlanShares(operation, std::move(input), maps, shares);
     return std::pair(std::move(receipt), std::move(shares));
   };
-  std::tie(receipt_, try_.shares()) = co_await RunOnWorker(dependencies_.runtime, std::move(plan));
+  auto [receipt, shares] = co_await RunOnWorker(dependencies_.runtime, std::move(plan));
+  try_.shares() = std::move(shares);
+  DEED_CO_ASSIGN_OR_RETURN(receipt_, std::move(receipt));
+  co_return Status();
 }
 
 Record DistributedTransaction::Decide() {

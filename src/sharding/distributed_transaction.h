@@ -23,8 +23,11 @@ class DistributedTransaction {
   const CommitTry& commit_try() const { return try_; }
 
  private:
-  Task<> PlanOperation(const pb::Operation& operation, PlannerInput input,
-                       const NamespaceMaps& maps);
+  // Returns the maps of the locked namespaces.
+  Task<Result<NamespaceMaps>> LockNamespaces(const pb::Operation& operation,
+                                             std::set<std::string> names, TimePoint deadline);
+  Task<Status> PlanOperation(const pb::Operation& operation, PlannerInput input,
+                             const NamespaceMaps& maps);
 
   const CommitTry::Dependencies& dependencies_;
   CommitTry try_;

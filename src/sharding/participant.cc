@@ -74,10 +74,16 @@ class Participant {
 
  private:
   Task<Result<pb::Reply>> ServeLock() {
-    if (step_.lock().mode() == pb::ShardRequest::RESHARD &&
-        shard_->state().part_table().flushable_bytes() >
-            session_.tuning().catalog.max_flush_bytes) {
+    const bool passes_runs = PassesRuns(step_.lock().mode());
+    if (passes_runs && shard_->state().part_table().flushable_bytes() >
+                           session_.tuning().catalog.max_flush_bytes) {
       co_return MakeError(StatusCode::kUnavailable, "{} must flush its parts first",
+                          QuoteText(FormatShardName(shard_->namespace_name())));
+    }
+    // The purge would otherwise go on while each try locks the namespaces in vain.
+    if (step_.lock().mode() == pb::ShardRequest::TRANSFER &&
+        shard_->state().part_table().has_drops()) {
+      co_return MakeError(StatusCode::kUnavailable, "{} must purge its dropped parts first",
                           QuoteText(FormatShardName(shard_->namespace_name())));
     }
     uint64_t token = step_.lock_token();
@@ -101,7 +107,7 @@ class Participant {
     pb::ShardReply& fields = *reply.mutable_shard();
     fields.set_lock_token(token);
     *fields.mutable_properties() =
-        is_reshard ? control_.properties() : SummarizeProperties(control_.properties());
+        passes_runs ? control_.properties() : SummarizeProperties(control_.properties());
     fields.mutable_position()->set_index(shard_->state().last_index());
     fields.set_max_id_time_ms(is_reshard ? GetMaxIdTimeMs(shard_->state()) : 0);
     fields.set_violates_drop_fence(step_.lock().has_drop_fence() &&
@@ -112,11 +118,11 @@ class Participant {
       DEED_CO_RETURN_IF_ERROR(co_await session_.ReadMissingBlocks(*shard_, *blocks_, deadline_));
       DEED_CO_RETURN_IF_ERROR(FindOwnLock(token).status());
     }
-    if (is_reshard && !reply.is_truncated()) {
+    if (passes_runs && !reply.is_truncated()) {
       *fields.mutable_run_set() = GetVisibleRuns(shard_->state().part_table());
       fields.set_has_drops(shard_->state().part_table().has_drops());
     }
-    if (step_.lock().reads_all_contents() && !is_reshard) {
+    if (step_.lock().reads_all_contents() && !passes_runs) {
       shard_->MarkPartsShared();
     }
     // The later intent proves what the conditions need. References need a proof before it (S17d).
@@ -198,8 +204,7 @@ class Participant {
     const auto is_full = [&] { return reply.is_truncated(); };
     const auto prepare_for_copy = [&](const PartPointer& part) {  // S123
       const std::optional<ErasureState>& erasure = shard_->state().part_table().erasure();
-      return erasure && lock.mode() != pb::ShardRequest::RESHARD ? AddErasedEpochs(*erasure, part)
-                                                                 : part;
+      return erasure && !PassesRuns(lock.mode()) ? AddErasedEpochs(*erasure, part) : part;
     };
     const auto add = [&](const PartPointer& part) {
       if (size_bytes >= kMaxReplyPartBytes ||
@@ -214,7 +219,11 @@ class Participant {
       size_bytes += sent->bytes().size();
       *reply.add_parts() = sent->Decode();
     };
-    if (lock.mode() == pb::ShardRequest::RESHARD) {  // The stored parts move by reference (S116).
+    if (lock.mode() == pb::ShardRequest::TRANSFER) {
+      PartCursor cursor(shard_->state().part_table(), {.needs_contents = false}, *blocks_);
+      reply.mutable_shard()->set_has_parts(cursor.Next() != nullptr);
+    }
+    if (PassesRuns(lock.mode())) {  // The stored parts move by reference (S116).
       const auto& parts = shard_->state().parts();
       for (auto entry = lock.start_after().empty() ? parts.lower_bound(GetFirstVisibleName(""))
                                                    : parts.upper_bound(lock.start_after());

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "catalog/properties.h"
-#include "catalog/run_inheritance.h"
 #include "format/shard_name.h"
 #include "sharding/participant.h"
+#include "sharding/run_handover.h"
 
 namespace deed {
 namespace {
@@ -101,41 +102,6 @@ void PlanMoves(const pb::ShardMap& map, uint64_t time_ms, ShareMap& shares) {
   }
 }
 
-// S116. Dropped parts stay in their shard, so they must not be in a run that leaves it, nor have
-// the name of a part that arrives in one.
-Status PlanInheritedRuns(const pb::ShardMap& old_map, const pb::ShardMap& map, ShareMap& shares) {
-  const auto has_drops = [](const auto& entry) { return entry.second.locked.has_drops(); };
-  for (const auto& [source, source_share] : shares) {
-    const pb::RunSet& runs = source_share.locked.run_set();
-    if (runs.runs().empty()) {
-      continue;
-    }
-    if (std::ranges::any_of(shares, has_drops)) {
-      return MakeError(StatusCode::kUnavailable, "the purge of a drop must finish first");
-    }
-    if (std::ranges::any_of(runs.runs(), [&](const pb::CatalogRun& run) {
-          return run.inheritance().is_narrowed() &&
-                 run.inheritance().shard_key_delimiter() != GetShardKeyDelimiter(map);
-        })) {
-      return MakeError(StatusCode::kUnavailable,
-                       "the runs that the previous delimiter has divided must be rewritten first");
-    }
-    const HashRange source_range = GetHashRange(old_map, GetShardNumber(source.namespace_name()));
-    for (const uint32_t number : GetShardNumbers(map, GetCurrentGeneration(map))) {
-      pb::Intent& intent =
-          shares.at(ShardId(GetShardName(GetNamespaceOfShard(source.namespace_name()), number)))
-              .intent;
-      const int run_count = intent.inherited().runs_size();
-      InheritRuns(runs, source_range, GetHashRange(map, number), GetShardKeyDelimiter(map),
-                  *intent.mutable_inherited());
-      if (intent.inherited().runs_size() > run_count) {
-        intent.add_source_shards(source.namespace_name());
-      }
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 Task<Status> RunReshard(const CommitTry::Dependencies& dependencies, SessionPointer session,
@@ -153,7 +119,10 @@ Task<Status> RunReshard(const CommitTry::Dependencies& dependencies, SessionPoin
   InheritProperties(GetNamespaceOfShard(home->namespace_name()), shares, map);
   DEED_CO_RETURN_IF_ERROR(SetMinIdTime(shares, dependencies.runtime.GetWallTimeMs(), map));
   DEED_CO_RETURN_IF_ERROR(SetMinIndexes(shares));
-  DEED_CO_RETURN_IF_ERROR(PlanInheritedRuns(old_map, map, shares));
+  const RunTargets targets{GetNamespaceOfShard(home->namespace_name()), map};
+  for (const ShardId& source : std::views::keys(shares)) {
+    DEED_CO_RETURN_IF_ERROR(PassRuns(source, old_map, targets, GetShardKeyDelimiter(map), shares));
+  }
   PlanMoves(map, commit_try.CreateTimestampMs(), shares);
   dependencies.runtime.Count<"shard.planned_steps">();
   DEED_CO_RETURN_IF_ERROR(co_await commit_try.PrepareShares(std::nullopt, {}, deadline));

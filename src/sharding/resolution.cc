@@ -35,11 +35,20 @@ void VisitPrefix(const ResolutionInput& input, std::string prefix, PartVisitor v
   }
 }
 
-// S37. An intent with versions may have staged parts.
+// Returns true for a split, a join or a transfer.
+bool MovesAllParts(const pb::Intent& intent) { return intent.has_map() || intent.has_transfer(); }
+
+bool HasStagedParts(const ResolutionInput& input) {
+  const std::string prefix = GetTryPartName(kStagedPrefix, input.intent.try_id());
+  const auto entry = input.parts.map().lower_bound(prefix);
+  return entry != input.parts.map().end() && entry->second->name().starts_with(prefix);
+}
+
+// S37
 bool IsDeferredDrop(const ResolutionInput& input) {
   const pb::Scope& removed = input.intent.removed();
-  return input.is_committed && !input.intent.has_map() && input.intent.version_count() == 0 &&
-         removed.names().empty() && removed.prefixes_size() == 1 &&
+  return input.is_committed && !MovesAllParts(input.intent) && removed.names().empty() &&
+         removed.prefixes_size() == 1 && !HasStagedParts(input) &&
          ShouldDeferDrop(input.parts, removed.prefixes(0), input.max_parts_per_change,
                          *input.blocks);
 }
@@ -47,6 +56,14 @@ bool IsDeferredDrop(const ResolutionInput& input) {
 // May visit a part twice.
 void VisitRemovedParts(const ResolutionInput& input, PartVisitor visit) {
   if (!input.is_committed || IsDeferredDrop(input)) {
+    return;
+  }
+  if (input.intent.has_transfer()) {  // S152: the stored parts leave with their runs.
+    const PartTable::Map& parts = input.parts.map();
+    auto entry = parts.lower_bound(GetFirstVisibleName(""));
+    while (entry != parts.end() && visit(entry->second)) {
+      ++entry;
+    }
     return;
   }
   for (const std::string& prefix : input.intent.removed().prefixes()) {
@@ -116,9 +133,9 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
   std::vector<PartPointer> removed;
   VisitRemovedParts(input, [&](const PartPointer& part) { return removed.push_back(part), true; });
   // The intent removes these too, unless a repair has brought an older part back.
-  for (const PartPointer& part : staged) {
+  for (size_t index = 0; index < staged.size() && !intent.has_transfer(); ++index) {
     if (PartPointer replaced =
-            input.parts.Find(part->name().substr(staged_prefix_size), *input.blocks)) {
+            input.parts.Find(staged[index]->name().substr(staged_prefix_size), *input.blocks)) {
       removed.push_back(std::move(replaced));
     }
   }
@@ -142,6 +159,8 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
   header.set_last_index(
       AdvanceIndex(shard_number, std::max({input.last_index, reserved_index, min_index})));
   header.set_is_move(intent.has_map());
+  header.set_is_transfer(intent.has_transfer());
+  header.set_transfers_runs(intent.has_transfer() && ReplacesRuns(input.parts, intent));
   header.set_try_id(intent.try_id());
   header.set_transaction_time_ms(intent.time_ms());
   header.set_operation_id(intent.operation_id());
@@ -179,7 +198,7 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
   for (const PartPointer& part : staged) {
     PartFields fields = part->GetFields();
     fields.name.remove_prefix(staged_prefix_size);
-    if (!intent.has_map()) {
+    if (!MovesAllParts(intent)) {
       fields.term = first.term();
       fields.term_nonce = first.term_nonce();
       fields.index = get_index(fields.index);
@@ -274,6 +293,8 @@ std::vector<Change> PlanResolution(const ResolutionInput& input) {
       last.removed.push_back(std::move(old_map));
     }
     last.added.push_back(CreateControlPart(kMapPartName, input.intent.map()));
+  }
+  if (input.is_committed && MovesAllParts(input.intent)) {
     PlanInheritance(input.parts, input.intent, position, last);
   }
   return changes;

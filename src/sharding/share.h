@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <string>
 #include <vector>
 
 #include "format/serialized_part.h"
@@ -25,5 +26,6 @@ struct ShardShare {
 };
 
 using ShareMap = std::map<ShardId, ShardShare>;
+using NamespaceMaps = std::map<std::string, pb::ShardMap>;
 
 }  // namespace deed

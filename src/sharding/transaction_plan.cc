@@ -5,11 +5,13 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/names.h"
 #include "catalog/internal_parts.h"
 #include "catalog/key_reservations.h"
 #include "catalog/mutated_namespaces.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
+#include "sharding/transfer_plan.h"
 
 namespace deed {
 namespace {
@@ -36,6 +38,8 @@ void AddSource(const pb::Mutation& mutation, Lock& lock) {
     case pb::Mutation::CONDITIONAL_DROP:
     case pb::Mutation::SET_PROPERTIES:
     case pb::Mutation::DELETE_NAMESPACE:
+    case pb::Mutation::RENAME_NAMESPACE:
+    case pb::Mutation::EXCHANGE_NAMESPACES:
       lock.mutable_scope()->add_prefixes(mutation.source_name());
       if (!mutation.if_owner_prefix().empty()) {
         lock.set_reads_all_parts(true);
@@ -57,11 +61,22 @@ void AddSource(const pb::Mutation& mutation, Lock& lock) {
   }
 }
 
+// S144
+void AddDeletionMarkers(const pb::Operation& operation, const std::string& namespace_name,
+                        Lock& lock) {
+  if (namespace_name == kDeletionNamespace) {
+    for (const std::string& name : GetNamespacesWithNewProperties(operation)) {
+      lock.mutable_scope()->add_names(name);
+    }
+  }
+}
+
 // Marks the names that `operation` requires or clones, and does not change.
 void MarkSharedNames(const pb::Operation& operation, const std::string& namespace_name,
                      pb::Scope& scope) {
   std::set<std::string_view> shared_names;
   Lock exclusive;
+  AddDeletionMarkers(operation, namespace_name, exclusive);
   for (const pb::Mutation& mutation : operation.mutations()) {
     if (mutation.target_namespace() == namespace_name) {
       exclusive.mutable_scope()->add_names(mutation.target_name());
@@ -105,6 +120,10 @@ void AddViews(const NamespaceMaps& maps, ShareMap& shares, PlannerInput& input) 
     view.properties = std::make_shared<pb::Properties>(share.locked.properties());
     const pb::ShardMap& map = maps.at(GetNamespace(shard));
     view.is_split = GetShardNumbers(map, GetCurrentGeneration(map)).size() > 1;
+    view.has_parts = view.has_parts || share.locked.has_parts();
+    if (share.lock.mode() == pb::ShardRequest::TRANSFER) {  // No mutation names its parts.
+      continue;
+    }
     for (PartPointer& part : std::exchange(share.read_parts, {})) {
       DEED_CHECK(view.parts.Insert(std::move(part)).ok());
     }
@@ -168,6 +187,7 @@ void CountShares(const pb::Operation& operation, ShareMap& shares) {
 
 Lock GetNamespaceLock(const pb::Operation& operation, const std::string& namespace_name) {
   Lock lock;
+  AddDeletionMarkers(operation, namespace_name, lock);
   for (const pb::Mutation& mutation : operation.mutations()) {
     if (mutation.source_namespace() == namespace_name) {
       AddSource(mutation, lock);
@@ -177,6 +197,8 @@ Lock GetNamespaceLock(const pb::Operation& operation, const std::string& namespa
     }
     if (mutation.type() == pb::Mutation::SNAPSHOT) {
       lock.set_reads_all_parts(true);
+      lock.mutable_scope()->add_prefixes("");
+    } else if (IsTransfer(mutation)) {
       lock.mutable_scope()->add_prefixes("");
     } else {
       lock.mutable_scope()->add_names(mutation.target_name());
@@ -221,6 +243,7 @@ ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps) 
     }
   }
   const bool is_within_namespace = !UsesSeveralNamespaces(operation);
+  const std::map<std::string, std::string> transfer_sources = GetTransferSources(operation);
   for (auto& [shard, share] : shares) {
     share.lock.set_is_within_namespace(is_within_namespace);
     if (GetNamespace(shard) == operation.drop_fence().namespace_name()) {
@@ -228,6 +251,10 @@ ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps) 
     }
     share.generation = GetCurrentGeneration(maps.at(GetNamespace(shard)));
     share.lock.set_mode(is_bulk ? pb::ShardRequest::BULK : pb::ShardRequest::NAMES);
+    if (transfer_sources.contains(GetNamespace(shard))) {
+      share.lock.set_mode(pb::ShardRequest::TRANSFER);
+      share.lock.set_reads_all_contents(true);
+    }
     if (is_bulk) {  // It waits while it holds locks, so no try may queue behind them.
       share.lock.mutable_scope()->clear_shared_names();
     }
@@ -235,8 +262,8 @@ ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps) 
   return shares;
 }
 
-pb::Receipt PlanShares(const pb::Operation& operation, PlannerInput input,
-                       const NamespaceMaps& maps, ShareMap& shares) {
+Result<pb::Receipt> PlanShares(const pb::Operation& operation, PlannerInput input,
+                               const NamespaceMaps& maps, ShareMap& shares) {
   AddViews(maps, shares, input);
   std::vector<Change> changes = PlanOperation(operation, input);
   std::map<std::string, uint64_t> version_counts;
@@ -270,6 +297,7 @@ pb::Receipt PlanShares(const pb::Operation& operation, PlannerInput input,
   receipt.clear_last_index();  // S147: each shard chooses its position when it resolves its intent.
   if (receipt.refusal() == pb::Receipt::NONE) {
     AddDroppedPrefixes(operation, shares);
+    DEED_RETURN_IF_ERROR(PlanTransfers(operation, maps, shares));
     CountShares(operation, shares);
   }
   return std::move(receipt);

@@ -10,8 +10,6 @@
 
 namespace deed {
 
-using NamespaceMaps = std::map<std::string, pb::ShardMap>;
-
 // Returns the lock on all that `operation` reads or changes in a namespace.
 pb::ShardRequest::Lock GetNamespaceLock(const pb::Operation& operation,
                                         const std::string& namespace_name);
@@ -21,8 +19,8 @@ ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps);
 
 // Executes `operation` on the parts that the shares have read, and sets their intents and staged
 // parts. `input` has no namespaces yet. The versions in the returned receipt are provisional.
-pb::Receipt PlanShares(const pb::Operation& operation, PlannerInput input,
-                       const NamespaceMaps& maps, ShareMap& shares);
+Result<pb::Receipt> PlanShares(const pb::Operation& operation, PlannerInput input,
+                               const NamespaceMaps& maps, ShareMap& shares);
 
 // Replaces the provisional versions with those that the prepared shares have reserved.
 void AssignVersions(const std::string& home_namespace, const NamespaceMaps& maps,

@@ -134,7 +134,12 @@ def commit_each_type_of_mutation(client):
         "remove": {"name": "e", "ignore_missing": True},
         "snapshot": {"to_namespace": client.namespace + "_a"},
         "drop": {"prefix": "d", "permanent": False},
-        "delete_namespace": {"namespace": client.namespace + "_a"},
+        "exchange_namespaces": {"to_namespace": client.namespace + "_a"},
+        "rename_namespace": {
+            "namespace": client.namespace + "_a",
+            "to_namespace": client.namespace + "_b",
+        },
+        "delete_namespace": {"namespace": client.namespace + "_b"},
     }
     assert set(mutations) == set(
         DESCRIPTION["components"]["schemas"]["Mutation"]["discriminator"]["mapping"]

@@ -14,6 +14,7 @@ from owners import Owner, TableOwner
 from readers import run_command_reader, run_interrupted_client, run_reader
 from recorder import get_versions
 from subscribers import start_subscriber
+from transfer_checks import TransferredTables
 
 
 async def add_ballast(recorder):
@@ -95,6 +96,9 @@ def create_clients(recorder):
         EngineTable(recorder, index).run_clients() for index in range(options.engine_tables)
     ]
     clients += [run_claim_holders(recorder) for _ in range(min(1, options.engine_tables))]
+    clients += [
+        TransferredTables(recorder).run_clients() for _ in range(min(1, options.engine_tables))
+    ]
     return clients
 
 

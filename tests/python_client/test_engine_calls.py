@@ -89,6 +89,9 @@ def test_a_deleted_namespace_refuses_parts_until_its_restore(client, namespace):
         (deed.SetProperties("t", if_version="1", overwrite=True), "overwrite"),
         (deed.DeleteNamespace(".deed-restore"), "internal"),
         (deed.Remove(".deed-deleted", "t"), "internal"),
+        (deed.RenameNamespace("t", "t"), "differ"),
+        (deed.ExchangeNamespaces("t", ".deed-deleted"), "internal"),
+        (deed.Put("t", "p", None, sequence=1 << 61), "sequence"),
         (deed.Put(".deed-deleted", "t", None, overwrite=True), "internal"),
         (deed.Put("t", "p", None, ttl_ms=1 << 62), "ttl_ms"),
         (deed.Put("t", "p", None, ttl_ms=-1), "ttl_ms"),
@@ -98,6 +101,27 @@ def test_a_deleted_namespace_refuses_parts_until_its_restore(client, namespace):
 def test_invalid_input_is_rejected(client, mutation, expected_text):
     with pytest.raises(deed.InvalidRequestError, match=expected_text):
         client.commit([mutation])
+
+
+def test_a_table_is_renamed_and_exchanged(cluster, client, namespace):
+    new_name, other_name = f"{namespace}.new", f"{namespace}.other"
+    version = create_table(client, namespace)
+    rename = [
+        deed.RequireProperties(namespace, if_version=version),
+        deed.RenameNamespace(namespace, new_name),
+    ]
+    (properties,) = expect_committed(client.commit(rename)).parts
+    assert properties.version == client.get_properties(new_name).version
+    assert_is_table(client, new_name)
+    assert list(client.list_namespaces(prefix=namespace)) == [new_name]
+    expect_committed(client.publish(other_name, "other", {"f": b""}))
+    expect_committed(client.commit([deed.ExchangeNamespaces(other_name, new_name)]))
+    assert_is_table(client, other_name)
+    assert list_names(client, new_name) == ["other"]
+    cluster.run_deed("exchange-namespaces", new_name, other_name)
+    cluster.run_deed("rename-namespace", new_name, namespace)
+    assert_is_table(client, namespace)
+    assert list(client.list_namespaces(prefix=namespace)) == [namespace, other_name]
 
 
 def test_an_id_is_aligned_with_the_shard_key():

@@ -12,9 +12,7 @@ with Deployment() as deployment:
     fill_table(node, "old", PART_COUNT)
     outcome = send_transaction(
         node,
-        {"type": "set_properties", "namespace": "new"},
-        {"type": "snapshot", "namespace": "old", "to_namespace": "new"},
-        {"type": "delete_namespace", "namespace": "old"},
+        {"type": "rename_namespace", "namespace": "old", "to_namespace": "new"},
     )
     is_committed = outcome.get("outcome") == "committed"
     report_findings(

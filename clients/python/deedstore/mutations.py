@@ -181,6 +181,22 @@ class DeleteNamespace:
     permanent: bool | None = None
 
 
+@dataclass(frozen=True)
+class RenameNamespace:
+    """Moves all parts and the properties to `to_namespace`, and deletes the source."""
+
+    namespace: str
+    to_namespace: str
+
+
+@dataclass(frozen=True)
+class ExchangeNamespaces:
+    """Exchanges all parts and the properties of two existing namespaces."""
+
+    namespace: str
+    to_namespace: str
+
+
 Mutation = (
     Put
     | Remove
@@ -193,13 +209,17 @@ Mutation = (
     | SetProperties
     | RequireProperties
     | DeleteNamespace
+    | RenameNamespace
+    | ExchangeNamespaces
 )
 
 
 def get_mutated_names(mutation: Mutation) -> list[tuple[str, str]]:
     """Returns the namespace and the name of the target, and then of a source that is not copied."""
     names = []
-    if isinstance(mutation, Rename | Clone | Concatenate | Snapshot):
+    if isinstance(
+        mutation, Rename | Clone | Concatenate | Snapshot | RenameNamespace | ExchangeNamespaces
+    ):
         names.append(
             (mutation.to_namespace or mutation.namespace, getattr(mutation, "to_name", ""))
         )

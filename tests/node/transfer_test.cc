@@ -1,0 +1,293 @@
+// Renames and exchanges of namespaces (S152-S155), on virtual time.
+#include <fmt/core.h>
+
+#include "catalog/version.h"
+#include "fsck/fsck.h"
+#include "node/node_components.h"
+#include "service/restore.h"
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class TransferTest : public ::testing::Test {
+ protected:
+  TransferTest() {
+    sim::NodeConfig& config = cluster_.default_config();
+    config.options.collector = {.interval = 1s, .retention = 2s};
+    config.options.max_shard_count = 3;
+    config.options.split_load = 50;
+    config.tuning.leader.catalog.flush_bytes = 40'000;
+  }
+
+  void StartNodes() {
+    for (const char* server_id : {"n0", "n1", "n2"}) {
+      nodes_.push_back(&cluster_.StartNode(server_id));
+    }
+  }
+
+  sim::SimNode& GetNode() { return *nodes_[0]; }
+  uint64_t GetCounter(const std::string& name) { return cluster_.GetCounters()[name]; }
+
+  // The content of each part is its namespace and its name. Most parts are in runs afterwards.
+  void FillTable(const std::string& namespace_name, size_t part_count) {
+    Transaction transaction;
+    for (size_t index = 0; index < part_count; ++index) {
+      const std::string name = fmt::format("p{}", index);
+      transaction.mutations.emplace_back(
+          CreatePut(GetNode(), namespace_name, name, namespace_name + name));
+    }
+    ASSERT_THAT(Commit(GetNode(), std::move(transaction)), IsCommitted());
+    cluster_.scheduler().RunFor(3s);
+    ASSERT_THAT(Publish(GetNode(), namespace_name, "resident", namespace_name + "resident"),
+                IsCommitted());
+  }
+
+  std::vector<PartInfo> ListInfos(const std::string& namespace_name, std::string revision = {}) {
+    const Result<PartPage> page = GetNode().Run(GetNode().core().ListParts(
+        namespace_name, {.limit = 10'000, .revision = std::move(revision)}, kNoDeadline));
+    EXPECT_TRUE(page.ok()) << page.status().message();
+    return page.ok() ? page->parts : std::vector<PartInfo>();
+  }
+
+  // Returns all fields but the versions.
+  std::vector<std::string> DescribeParts(const std::string& namespace_name) {
+    std::vector<std::string> descriptions;
+    for (const PartInfo& part : ListInfos(namespace_name)) {
+      descriptions.push_back(fmt::format("{} {} {} {} {} {}", part.name, part.owner,
+                                         part.operation_id.ToString(), part.manifest_id,
+                                         part.commit_time_ms, part.sequence));
+    }
+    return descriptions;
+  }
+
+  // Returns the content, or the code of the error.
+  std::string ReadContent(PartRequest request) {
+    const Result<sim::FileMap> files = nodes_[1]->Run(nodes_[1]->Fetch(std::move(request)));
+    return files.ok() ? files->at("data.bin") : std::string(GetCodeName(files.code()));
+  }
+
+  std::vector<std::string> ListNamespaces() {
+    return GetNode().Run(GetNode().core().ListNamespaces({}, kNoDeadline))->namespace_names;
+  }
+
+  bool HasObjectWith(std::string_view text) {
+    ObjectTable& objects = cluster_.server().objects();
+    return std::ranges::any_of(objects.ListKeys(), [&](const std::string& key) {
+      return std::string(objects.Get(key)->body).contains(text);
+    });
+  }
+
+  sim::Cluster cluster_{{.latency = kExpressLatency}};
+  std::vector<sim::SimNode*> nodes_;
+};
+
+TEST_F(TransferTest, ARenameLogsNoStoredPartAndKeepsAllFieldsButTheVersions) {
+  cluster_.default_config().options.collector.is_enabled = false;
+  StartNodes();
+  FillTable("old", 5000);
+  const NamespaceProperties properties{{{"schema", "1"}}, 2, "/"};
+  ASSERT_THAT(Commit(GetNode(), {{SetProperties{"old", properties}}}), IsCommitted());
+  ASSERT_THAT(Publish(*nodes_[1], "new", "earlier"), IsCommitted());
+  ASSERT_THAT(Commit(GetNode(), {{DeleteNamespace{"new"}}}), IsCommitted());
+  const std::vector<std::string> expected = DescribeParts("old");
+  const uint64_t sent_bytes = GetCounter("store.bytes_sent");
+  const Outcome outcome = Commit(*nodes_[2], {{RenameNamespace{"old", "new"}}});
+  ASSERT_THAT(outcome, IsCommitted());
+  cluster_.scheduler().RunFor(30s);
+  EXPECT_LT(GetCounter("store.bytes_sent") - sent_bytes, 100'000);
+  EXPECT_EQ(DescribeParts("new"), expected);
+  EXPECT_THAT(ListNames(GetNode(), "old"), IsEmpty());
+  EXPECT_THAT(ListNamespaces(), ElementsAre("new"));
+  const Result<VersionedProperties> moved =
+      GetNode().Run(GetNode().core().GetProperties("new", kNoDeadline));
+  EXPECT_EQ(moved->properties, properties);
+  EXPECT_EQ(moved->version, outcome.parts.at(0).version);
+  EXPECT_THAT(Publish(GetNode(), "old", "late"), IsRefused(Reason::kNotFound));
+}
+
+TEST_F(TransferTest, AnExchangeRepeatsNoVersionAndRunsOnlyOnce) {
+  StartNodes();
+  FillTable("a", 1000);
+  FillTable("b", 1000);
+  const PartInfo before = ListInfos("a").front();
+  ASSERT_EQ(ListInfos("b").front().version, before.version);
+  const Transaction exchange{{ExchangeNamespaces{"b", "a"}}, GetNode().core().CreateOperationId()};
+  for (sim::SimNode* node : nodes_) {
+    ASSERT_THAT(Commit(*node, exchange), IsCommitted());
+    EXPECT_EQ(ReadContent({"a", "p0"}), "bp0");
+    EXPECT_EQ(ReadContent({"b", "resident"}), "aresident");
+  }
+  EXPECT_THAT(Commit(GetNode(), {{Remove{"a", before.name, before.version}}}),
+              IsRefused(Reason::kVersionMismatch));
+  EXPECT_EQ(ReadContent({"a", before.name, before.version}), "ap0");
+}
+
+TEST_F(TransferTest, RepeatedExchangesDoNotDoubleTheIndexes) {
+  StartNodes();
+  FillTable("a", 500);
+  FillTable("b", 500);
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_THAT(Commit(GetNode(), {{ExchangeNamespaces{"a", "b"}}}), IsCommitted());
+  }
+  EXPECT_LT(ParseVersionIndex(ListInfos("a").front().version), 100 * 1000);
+  EXPECT_EQ(ReadContent({"a", "p7"}), "ap7");
+}
+
+TEST_F(TransferTest, ASplitTableIsExchangedUnderLoad) {
+  StartNodes();
+  FillTable("a", 2000);
+  FillTable("b", 10);
+  const BackgroundLoad load(*nodes_[1], "a");
+  for (int count = 0; count < 3; ++count) {
+    cluster_.scheduler().RunFor(10s);
+    ASSERT_GT(GetCounter("shard.splits"), 0);
+    ASSERT_THAT(Commit(GetNode(), {{ExchangeNamespaces{"a", "b"}}}), IsCommitted());
+  }
+  EXPECT_EQ(ReadContent({"b", "p1999"}), "ap1999");
+  EXPECT_EQ(ReadContent({"a", "p1999"}), "not_found");
+  EXPECT_EQ(load.failed_count(), 0);
+  EXPECT_LT(load.max_latency(), 1s);
+}
+
+TEST_F(TransferTest, AViewOutlastsTwoRenamesAndThePermanentDropOfItsParts) {
+  StartNodes();
+  FillTable("a", 1000);
+  const std::vector<std::string> expected = DescribeParts("a");
+  const Result<View> view = GetNode().Run(GetNode().core().OpenView({"a", 10min}));
+  ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{"a", "b"}}}), IsCommitted());
+  ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{"b", "c"}}}), IsCommitted());
+  ASSERT_THAT(Commit(GetNode(), {{Drop{"c", "", /*is_permanent=*/true}}}), IsCommitted());
+  cluster_.scheduler().RunFor(2min);
+  const std::vector<PartInfo> parts = ListInfos("a", view->revision);
+  ASSERT_EQ(parts.size(), expected.size());
+  for (const PartInfo& part : {parts.front(), parts.back()}) {
+    EXPECT_EQ(ReadContent({"a", part.name, part.version}), "a" + part.name);
+  }
+  const auto restored = GetNode().Run(
+      RestoreParts(GetNode().runtime(), GetNode().core(), {},
+                   {.namespace_name = "a", .to_namespace = "copy", .revision = view->revision},
+                   kNoDeadline, SourceAccess::kWrite));
+  ASSERT_TRUE(restored.ok()) << restored.status().message();
+  EXPECT_EQ(restored->report.copied_part_count, 0);
+  EXPECT_EQ(ReadContent({"copy", "p5"}), "ap5");
+
+  ASSERT_TRUE(GetNode().Run(GetNode().core().ReleaseView({"a", view->id})).ok());
+  cluster_.scheduler().RunFor(1min);
+  EXPECT_EQ(ReadContent({"a", parts[0].name, parts[0].version}), "expired");
+  EXPECT_EQ(GetCounter("view.released_inherited"), 2);
+}
+
+TEST_F(TransferTest, ADropIsUndoneAfterTheRenameOfItsTable) {
+  StartNodes();
+  FillTable("a", 3000);
+  const std::vector<std::string> names = ListNames(GetNode(), "a");
+  const Outcome drop = Commit(GetNode(), {{Drop{"a", "p1"}}});
+  ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{"a", "b"}}}), IsCommitted());
+  cluster_.scheduler().RunFor(1min);
+  const auto restored = GetNode().Run(RestoreParts(GetNode().runtime(), GetNode().core(), {},
+                                                   {.namespace_name = "a",
+                                                    .to_namespace = "b",
+                                                    .before = drop.operation_id,
+                                                    .prefix = "p1",
+                                                    .keeps_existing = true},
+                                                   kNoDeadline, SourceAccess::kWrite));
+  ASSERT_TRUE(restored.ok()) << restored.status().message();
+  EXPECT_EQ(ListNames(GetNode(), "b"), names);
+}
+
+TEST_F(TransferTest, TheFeedListsASmallRenameAndExpiresAtALargeOne) {
+  StartNodes();
+  FillTable("small", 2);
+  FillTable("large", 1000);
+  for (const std::string name : {"small", "large"}) {
+    const auto get_revision = [&](const std::string& namespace_name) {
+      return GetNode().Run(GetNode().core().ListParts(namespace_name, {}, kNoDeadline))->revision;
+    };
+    const std::vector<ChangeRequest> requests = {{name, get_revision(name)},
+                                                 {name + "2", get_revision(name + "2")}};
+    ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{name, name + "2"}}}), IsCommitted());
+    for (const ChangeRequest& request : requests) {
+      const Result<ChangePage> page = nodes_[1]->Run(nodes_[1]->core().ReadChanges(request));
+      ASSERT_EQ(page.code(), name == "small" ? StatusCode::kOk : StatusCode::kExpired);
+      if (page.ok()) {
+        const ChangeEntry& entry = page->changes.at(0);
+        EXPECT_EQ(request.namespace_name == name ? entry.removed.size() : entry.added.size(), 3);
+      }
+    }
+  }
+}
+
+TEST_F(TransferTest, AnErasureReachesAPartThatWasRemovedBeforeTheRename) {
+  cluster_.default_config().options.collector.retention = 0s;
+  StartNodes();
+  ASSERT_THAT(Publish(*nodes_[1], "b", "part"), IsCommitted());
+  ASSERT_TRUE(GetNode().Run(GetNode().core().EraseGarbage(0s, kNoDeadline)).ok());
+  FillTable("a", 1000);
+  ASSERT_THAT(Commit(GetNode(), {{Remove{"a", "p999"}}}), IsCommitted());
+  ASSERT_THAT(Commit(GetNode(), {{ExchangeNamespaces{"a", "b"}}}), IsCommitted());
+  ASSERT_TRUE(HasObjectWith("ap999"));
+  const auto report = GetNode().Run(GetNode().core().EraseGarbage(0s, kNoDeadline));
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_FALSE(HasObjectWith("ap999"));
+  EXPECT_EQ(ReadContent({"b", "p998"}), "ap998");
+}
+
+TEST_F(TransferTest, ARenameNeedsAnExistingSourceAndAnAbsentTarget) {
+  StartNodes();
+  FillTable("a", 1);
+  FillTable("stored", 1000);
+  ASSERT_THAT(Commit(GetNode(), {{Remove{"stored", "resident"}, SetProperties{"schema", {}},
+                                  DeleteNamespace{"deleted"}}}),
+              IsCommitted());
+  for (const char* target : {"stored", "schema"}) {
+    EXPECT_THAT(Commit(GetNode(), {{RenameNamespace{"a", target}}}),
+                IsRefused(Reason::kAlreadyExists));
+  }
+  for (const char* absent : {"deleted", "unwritten"}) {
+    EXPECT_THAT(Commit(GetNode(), {{RenameNamespace{absent, "b"}}}), IsRefused(Reason::kNotFound));
+    EXPECT_THAT(Commit(GetNode(), {{ExchangeNamespaces{"a", absent}}}),
+                IsRefused(Reason::kNotFound));
+  }
+  EXPECT_THAT(
+      Commit(GetNode(), {{RequireProperties{"schema", "other"}, RenameNamespace{"schema", "b"}}}),
+      IsRefused(Reason::kVersionMismatch));
+  // The target of the second rename is free only after the first.
+  EXPECT_THAT(Commit(GetNode(), {{RenameNamespace{"stored", "b"}, RenameNamespace{"a", "stored"},
+                                  SetProperties{"a", {}}}}),
+              IsCommitted());
+  EXPECT_THAT(ListNames(GetNode(), "stored"), ElementsAre("p0", "resident"));
+  EXPECT_EQ(ListNames(GetNode(), "b").size(), 1000);
+  EXPECT_THAT(Publish(GetNode(), "a", "part"), IsCommitted());
+}
+
+TEST_F(TransferTest, NoOtherMutationMayUseThePartsOfARename) {
+  StartNodes();
+  for (const std::vector<Mutation>& mutations :
+       std::vector<std::vector<Mutation>>{{RenameNamespace{"a", "a"}},
+                                          {ExchangeNamespaces{"a", ".deed-restore"}},
+                                          {RenameNamespace{"a", "b"}, Remove{"b", "part"}},
+                                          {Snapshot{"a", "c"}, RenameNamespace{"a", "b"}},
+                                          {SetProperties{"a", {}}, RenameNamespace{"a", "b"}}}) {
+    EXPECT_EQ(GetNode().Run(GetNode().core().Commit({mutations})).code(),
+              StatusCode::kInvalidArgument);
+  }
+}
+
+TEST_F(TransferTest, ARenameWaitsForThePurgeOfItsDeletedTarget) {
+  StartNodes();
+  FillTable("a", 1000);
+  FillTable("b", 5000);
+  const uint64_t purged_count = GetCounter("node.parts_purged");
+  ASSERT_THAT(Commit(GetNode(), {{DeleteNamespace{"b"}}}), IsCommitted());
+  ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{"a", "b"}}}), IsCommitted());
+  EXPECT_EQ(GetCounter("node.parts_purged") - purged_count, 5001);
+  EXPECT_EQ(ListNames(GetNode(), "b").size(), 1001);
+  EXPECT_EQ(ReadContent({"b", "p1"}), "ap1");
+}
+
+}  // namespace
+}  // namespace deed
