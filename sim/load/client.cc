@@ -41,13 +41,17 @@ Client::Client(const Parameters& parameters, Fleet& fleet, Measurements& measure
       runtime_(fleet.runtime()),
       measurements_(measurements),
       request_timeout_(parameters.request_timeout_s * 1s),
+      spreads_failover_(parameters.spreads_failover),
       aligned_id_fraction_(parameters.workload.aligned_id_fraction),
       shard_key_delimiter_(bench::GetPartitionDelimiter(parameters.workload)),
       random_(bench::CombineSeeds(parameters.seed, 3)),
       is_node_down_(fleet.size()) {}
 
 // Each failover moves to the next machine, so the callers of one machine spread over its nodes.
-size_t Client::SelectNode(size_t caller, size_t failover_count) const {
+size_t Client::SelectNode(size_t caller, size_t failover_count) {
+  if (spreads_failover_ && is_node_down_[caller]) {
+    caller = random_.DrawBelow(fleet_.size());
+  }
   for (size_t offset = 0; offset < fleet_.size(); ++offset) {
     const size_t node =
         (caller + (failover_count + offset) * fleet_.GetNodesPerMachine()) % fleet_.size();

@@ -45,7 +45,7 @@ class Client {
   Ledger& ledger() { return ledger_; }
 
  private:
-  size_t SelectNode(size_t caller, size_t failover_count) const;
+  size_t SelectNode(size_t caller, size_t failover_count);
   template <typename Handler>
   std::invoke_result_t<Handler, SimNode&, Timeout> SendRequest(size_t node, CallHead head,
                                                                Handler handler);
@@ -60,6 +60,7 @@ class Client {
   SimRuntime& runtime_;
   Measurements& measurements_;
   const std::chrono::milliseconds request_timeout_;
+  const bool spreads_failover_;
   const double aligned_id_fraction_;
   const std::string_view shard_key_delimiter_;
   bench::Random random_;

@@ -147,6 +147,13 @@ class FaultInjection {
     co_await scope.Join();
   }
 
+  Task<> StealCoresOfMachine() {
+    const size_t machine = fleet_.GetMachine(SelectVictims().front());
+    fleet_.SetStolenFraction(machine, parameters_.stolen_fraction);
+    co_await WaitForEnd();
+    fleet_.SetStolenFraction(machine, 0);
+  }
+
   Task<> SlowDownLink() {
     return ApplyFactor([this, victims = SelectVictims()](double factor) {
       const double bytes_per_second = parameters_.link_mib_per_second * kBytesPerMib / factor;
@@ -466,6 +473,7 @@ constexpr auto kFaults = std::to_array<NamedFault>({
     {"failing_checkpoints", &FaultInjection::FailCheckpoints},
     {"slow_cpu", &FaultInjection::SlowDownCpu},
     {"cpu_shortage", &FaultInjection::StealCores},
+    {"starved_machine", &FaultInjection::StealCoresOfMachine},
     {"slow_link", &FaultInjection::SlowDownLink},
     {"burst", &FaultInjection::MultiplyLoad},
     {"shared_burst", &FaultInjection::MultiplySharedLoad},

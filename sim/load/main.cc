@@ -46,6 +46,8 @@ void AddLoadOptions(CLI::App& app, Parameters& parameters) {
       ->check(CLI::Range(0, kMaxSeconds));
   app.add_option("--request-timeout", parameters.request_timeout_s, "Seconds for one try")
       ->check(CLI::Range(1, kMaxSeconds));
+  app.add_flag("--spread-failover", parameters.spreads_failover,
+               "The calls of a failed node go to all others, as in deed bench");
   app.add_option("--rate-per-node", workload.parts_per_second_per_node, "New parts per second")
       ->check(CLI::Range(0.001, 1e6));
   app.add_option("--rate", parameters.parts_per_second, "If positive, the rate of all nodes")
@@ -168,7 +170,7 @@ void AddFaultOptions(CLI::App& app, Parameters& parameters) {
   app.add_option("--factor", parameters.fault_factor, "Of a slowdown or a burst")
       ->check(CLI::Range(1.0, 1e4));
   app.add_option("--stolen-fraction", parameters.stolen_fraction,
-                 "The most of a machine's cores that other tenants take in cpu_shortage")
+                 "The most of a machine's cores that other tenants take in a fault")
       ->check(CLI::Range(0.0, 0.95));
   app.add_option("--write-limit", parameters.bucket_writes_per_second,
                  "The bucket's writes/s after the warm-up, for 300 nodes; scaled to --nodes")

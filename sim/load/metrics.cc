@@ -14,6 +14,7 @@ namespace {
 
 constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
 constexpr double kRecoveredP99Ms = 300;
+constexpr double kRecoveryTimeS = 10;
 constexpr int kStepsPerSecond = 4;
 
 std::span<const Sample> GetSamples(const Measurements& measurements, Period period) {
@@ -137,6 +138,11 @@ class MetricBuilder {
     metrics_[prefix + "_max_s"] = SelectPercentile(durations_s, 1);
   }
 
+  // Unlike `recovery_s`, it has enough calls for a comparison with a run without the fault.
+  void AddRecoveredP99(double start_s) {
+    metrics_["recovered_p99_ms"] = GetPublishP99({start_s, start_s + 4 * kWindowS});
+  }
+
   void AddRecovery() {
     // The fault also delays the calls of the last second before it.
     const double max_p99_ms =
@@ -149,6 +155,7 @@ class MetricBuilder {
       }
       recovery_s = start_s;
     }
+    AddRecoveredP99(fault_.end_s + kRecoveryTimeS);
     double& drain_s = metrics_["drain_s"];
     for (const Sample& sample : GetSamples(measurements_, fault_)) {
       drain_s = std::max(drain_s, sample.start_s + sample.latency_s - fault_.end_s);
@@ -200,8 +207,7 @@ class MetricBuilder {
     const double backlog =
         fault_.end_s *
         std::max(0.0, GetEventRate(measurements_.arrival_times_s, fault_) - capacity);
-    metrics_["recovery_after_backlog_s"] =
-        metrics_["recovery_s"] - fault_.end_s - backlog / (capacity - parameters_.GetRate());
+    AddRecoveredP99(fault_.end_s + backlog / (capacity - parameters_.GetRate()) + kWindowS);
   }
 
   void AddRequests() {

@@ -43,6 +43,7 @@ struct Parameters {
   double rename_fraction = 0;
   size_t caller_count = 0;
   int request_timeout_s = 5;
+  bool spreads_failover = false;
   size_t extra_table_count = 0;
   size_t parts_per_extra_table = 1;
   size_t dropped_table_count = 0;

@@ -62,6 +62,8 @@ struct FlowTuning {
   Duration max_hedged_queue_delay = 15ms;
   // The remedy of a standing queue removes its evidence, and must outlast it.
   Duration queue_lifetime = 1s;
+  // Above this one, the node has a backlog, and is degraded unless its peers have one too.
+  Duration max_healthy_queue_delay = 100ms;
   // About the time that a pack adds to an operation.
   Duration min_pack_delay = 40ms;
   // Scheduling noise alone must not look like a full link to a local store.
@@ -86,12 +88,12 @@ struct FlowTuning {
   // These copies find the end of an outage.
   double overdue_copies_per_second = 4;
 
-  // --- BacklogLimit.
+  // --- Background packs, which carry merge outputs and the backlog of an outage or an overload.
 
-  // The target latency of an overdue operation, in store writes without a queue.
-  double backlog_latency_factor = 3;
-  size_t min_backlog_bytes = size_t{256} << 10;
-  size_t operation_cost_bytes = size_t{4} << 10;  // In addition to its payload.
+  // Concurrent transfers share a link equally. So on a busy link, such a pack waits while this many
+  // bytes of earlier ones are in flight, and takes no further payload at the second size.
+  size_t max_concurrent_background_bytes = size_t{256} << 10;
+  size_t max_background_pack_bytes = size_t{2} << 20;
   // A node expects overdue operations for this long after the last timeout.
   Duration backlog_lifetime = 30s;
 };

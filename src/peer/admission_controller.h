@@ -13,7 +13,6 @@
 #include "attempt/pool_access.h"
 #include "deed/node.h"
 #include "flow/credit_policy.h"
-#include "peer/backlog_queue.h"
 #include "peer/credit_window.h"
 #include "peer/demand_meter.h"
 #include "peer/request_scheduler.h"
@@ -53,7 +52,6 @@ class AdmissionController {
   }
 
   DemandMeter& demand() { return demand_; }
-  BacklogQueue& backlog() { return backlog_; }
 
   // All operations of a namespace share one window, and its reads another.
   std::shared_ptr<CreditWindow> GetWindow(const FlowKey& key);
@@ -96,7 +94,6 @@ class AdmissionController {
   std::map<std::string, uint64_t> payload_bytes_;  // By namespace. No value is zero.
 
   DemandMeter demand_;
-  BacklogQueue backlog_{pool_, tuning_};
 
   pb::Grant::Reason reason_ = pb::Grant::NONE;
   TimePoint reason_end_time_ = TimePoint::min();

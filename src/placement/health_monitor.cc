@@ -14,6 +14,7 @@ constexpr Duration kSampleInterval = 100ms;
 constexpr size_t kWitnessCount = 3;
 // Brownouts make single requests a few times slower than others, but hardly by this factor.
 constexpr int kOutlierFactor = 5;
+constexpr double kMaxUsualLoadFactor = 3;
 constexpr Duration kCheckTimeout = 3s;
 // While all nodes are slow, the checks become rare.
 constexpr Duration kMinCheckDelay = 100ms;
@@ -49,8 +50,15 @@ Task<> HealthMonitor::Run() {
     bandwidth_.AddSample(now - start_time, dependencies_.pool.controller->GetLinkState(),
                          dependencies_.traffic.submission_count() - submission_count);
     submission_count = dependencies_.traffic.submission_count();
-    if (GetStoreDelay() > tuning_.slow_store_delay) {
+    const bool has_long_queue = dependencies_.pool.controller->link().HasLongQueue(now);
+    if (has_long_queue || GetStoreDelay() > tuning_.slow_store_delay) {
       dependencies_.policy.RecordBacklog(now);
+    }
+    // The nodes of a machine take turns, since the first few may leave it enough capacity.
+    if (!has_long_queue) {
+      network_check_time_ = kNoDeadline;
+    } else if (network_check_time_ == kNoDeadline) {
+      network_check_time_ = now + runtime_.AddJitter(tuning_.min_tenure);
     }
     UpdateCapacity(was_congested);
     if (checks_.size() > 0) {
@@ -58,7 +66,8 @@ Task<> HealthMonitor::Run() {
     }
     if (!dependencies_.policy.degradation().empty()
             ? now >= recovery_time_
-            : congestion_.HasSlowedDown() || GetStoreDelay() > tuning_.slow_store_delay) {
+            : congestion_.HasSlowedDown() || now >= network_check_time_ ||
+                  GetStoreDelay() > tuning_.slow_store_delay) {
       checks_.Spawn(CheckSuspicion());
     } else if (GetStoreDelay() < tuning_.slow_store_delay) {
       check_delay_ = check_delay_ * 9 / 10;
@@ -115,9 +124,13 @@ Task<> HealthMonitor::CheckSuspicion() {
              co_await IsStorePathAnOutlier()) {
     is_store_path_slow_ = true;
     Degrade("its requests to the store are far slower than those of its peers");
+  } else if (!was_degraded && runtime_.GetTime() >= network_check_time_ &&
+             co_await IsNetworkAnOutlier()) {
+    is_network_slow_ = true;
+    Degrade("its calls wait in the network far longer than those of its peers");
   } else if (was_degraded) {
     GetLogger().info("this node is no longer degraded");
-    is_store_path_slow_ = false;
+    is_store_path_slow_ = is_network_slow_ = false;
     dependencies_.policy.SetDegradation({});
   } else {
     check_delay_ = std::clamp(2 * check_delay_, kMinCheckDelay, kMaxCheckDelay);
@@ -140,7 +153,8 @@ void HealthMonitor::Degrade(std::string reason) {
   const TimePoint now = runtime_.GetTime();
   const bool was_healthy = dependencies_.policy.degradation().empty();
   // The test of an idle link hardly shows that it is slow, unlike that of an idle thread.
-  const Duration min_duration = tuning_.degraded_duration / (is_store_path_slow_ ? 1 : 6);
+  const Duration min_duration =
+      tuning_.degraded_duration / (is_store_path_slow_ || is_network_slow_ ? 1 : 6);
   if (was_healthy) {
     runtime_.Count<"node.degradations">();
     GetLogger().warn("this node is degraded, and gives up its namespaces: {}", reason);
@@ -161,6 +175,26 @@ Task<bool> HealthMonitor::IsThreadAnOutlier() {
   }
   co_await exchanges.Join();
   co_return AreMostPeersHealthy();
+}
+
+// A machine that is short of CPU time also delays its packets. The queue of a busy leader's link
+// would only move to the next one, and calls to random peers show that it is not a callee's.
+Task<bool> HealthMonitor::IsNetworkAnOutlier() {
+  const double mean_load = dependencies_.members.GetTotalLoad() /
+                           static_cast<double>(dependencies_.members.ListLivePeers().size() + 1);
+  if (dependencies_.traffic.GetTotalLoad() > kMaxUsualLoadFactor * mean_load) {
+    co_return false;
+  }
+  const TimePoint deadline =
+      runtime_.GetTime() + dependencies_.pool.controller->tuning().max_healthy_queue_delay / 2;
+  TaskScope exchanges(runtime_);
+  for (const std::string& address : DrawWitnesses()) {
+    exchanges.Spawn(dependencies_.gossip.Exchange(address));
+  }
+  co_await exchanges.Join(0, deadline);
+  const bool are_all_slow = exchanges.size() == kWitnessCount;
+  co_await exchanges.Join();
+  co_return are_all_slow&& AreMostPeersHealthy();
 }
 
 // While the fleet has a backlog, an evacuation would only move it, and add the loads of the shards.

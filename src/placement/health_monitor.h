@@ -14,7 +14,7 @@
 
 namespace deed {
 
-// Decides whether this server is degraded: slow in its thread or in its path to the store, while
+// Decides whether this server is degraded: slow in its thread, network or path to the store, while
 // most of its peers are not. Its real work raises the suspicion, and a comparison with a few peers
 // at the same instant confirms it. See journal/slow-nodes.md.
 class HealthMonitor {
@@ -57,6 +57,7 @@ class HealthMonitor {
   Task<> CheckSuspicion();
   bool IsThreadSlowUnderLoad();
   Task<bool> IsThreadAnOutlier();
+  Task<bool> IsNetworkAnOutlier();
   Task<bool> IsStorePathAnOutlier();
   bool AreMostPeersHealthy() const;
   std::vector<std::string> DrawWitnesses();
@@ -69,7 +70,9 @@ class HealthMonitor {
   CongestionDetector congestion_{tuning_.max_thread_lag};
   double capacity_ = tuning_.capacity;
   BandwidthHistory bandwidth_{tuning_};
-  TimePoint overload_time_ = kNoDeadline;  // When the current congestion lowers the capacity.
+  TimePoint overload_time_ = kNoDeadline;       // When the current congestion lowers the capacity.
+  TimePoint network_check_time_ = kNoDeadline;  // Set during a long queue.
+  bool is_network_slow_ = false;
   bool is_store_path_slow_ = false;
   Duration degraded_duration_{};
   TimePoint recovery_time_;  // Of the current or last degradation.

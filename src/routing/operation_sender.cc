@@ -35,6 +35,7 @@ OperationSender::OperationSender(PoolAccess& pool, OwnLog& own_log, EpochTracker
                                  AdmissionController& admission, Router& router,
                                  ShardMapCache& maps, WokenShards& woken_shards)
     : runtime_(pool.runtime),
+      controller_(*pool.controller),
       own_log_(own_log),
       epochs_(epochs),
       holds_(holds),
@@ -49,10 +50,13 @@ OperationSender::OperationSender(PoolAccess& pool, OwnLog& own_log, EpochTracker
 
 Task<Result<pb::Reply>> OperationSender::SendOnce(Submission& submission, TimePoint deadline) {
   const TimePoint start_time = runtime_.GetTime();
-  const auto share = co_await WaitInBacklog(submission, deadline);
-  Result<pb::Reply> reply = share.ok() ? co_await CallLeader(submission, deadline) : share.status();
+  co_await WaitWhileOwnLogIsLate(submission.request, deadline);
+  Result<pb::Reply> reply = Status(StatusCode::kUnavailable, "timeout in the backlog of this node");
+  if (runtime_.GetTime() < deadline || deadline <= start_time) {
+    reply = co_await CallLeader(submission, deadline);
+  }
   if (!reply.ok() && runtime_.GetTime() >= deadline && deadline > start_time) {
-    admission_.backlog().RecordDelayedOperation();
+    RecordDelayedOperation();
   }
   if (reply.ok() && reply->has_shard()) {
     const std::string name(GetNamespaceOfShard(submission.request.message.namespace_name()));
@@ -115,40 +119,35 @@ Task<Result<pb::Reply>> OperationSender::AbortInAllHomes(const std::string& name
                           deadline);
 }
 
-Task<Result<std::unique_ptr<BacklogQueue::Share>>> OperationSender::WaitInBacklog(
-    const Submission& submission, TimePoint deadline) {
-  const PeerRequest& request = submission.request;
-  if (request.payload.empty()) {
-    co_return std::unique_ptr<BacklogQueue::Share>();
-  }
-  BacklogQueue& backlog = admission_.backlog();
-  // A log is first in, first out, so whatever joins a late one will delay new operations.
-  while (IsOwnLogLate() && own_log_.Find(ShardId(request.message.namespace_name())) != nullptr &&
-         runtime_.GetTime() < deadline) {
-    backlog.RecordDelayedOperation();
+// A log is first in, first out, so a payload that joins a late one will delay new operations.
+Task<> OperationSender::WaitWhileOwnLogIsLate(const PeerRequest& request, TimePoint deadline) {
+  const auto is_log_late = [&] {
+    const SessionPointer session = own_log_.GetSession();
+    return session != nullptr && IsLate(session->GetStallDuration()) &&
+           session->Find(ShardId(request.message.namespace_name())) != nullptr;
+  };
+  while (!request.payload.empty() && runtime_.GetTime() < deadline && is_log_late()) {
+    RecordDelayedOperation();
     co_await SleepUntil(
         std::min(deadline, runtime_.GetTime() + runtime_.AddJitter(kLateLogPollInterval)));
   }
-  std::unique_ptr<BacklogQueue::Share> share;
-  if (IsOverdue(request.message.execute())) {
-    share = co_await backlog.Enter(ClassifyRequest(request.message).value_or(FlowKey()),
-                                   request.payload.size(), deadline);
-    if (runtime_.GetTime() >= deadline) {
-      co_return Status(StatusCode::kUnavailable, "timeout in the backlog of this node");
-    }
-  }
-  co_return share;
 }
 
+void OperationSender::RecordDelayedOperation() {
+  backlog_end_time_ = runtime_.GetTime() + controller_.tuning().backlog_lifetime;
+}
+
+// A store that limits requests needs more operations in each, not fewer.
+bool OperationSender::IsLate(Duration age) const {
+  return age >= controller_.tuning().min_late_duration && !controller_.writes().IsLimited();
+}
+
+// Without a recent delay, an old operation shows only a slow caller or a wrong clock.
 bool OperationSender::IsOverdue(const pb::Operation& operation) const {
   const OperationId id{CopyBytes<16>(operation.operation_id())};
   const uint64_t now_ms = runtime_.GetWallTimeMs();
-  return admission_.backlog().IsOverdue((now_ms - std::min(now_ms, id.GetTimestampMs())) * 1ms);
-}
-
-bool OperationSender::IsOwnLogLate() const {
-  const SessionPointer session = own_log_.GetSession();
-  return session != nullptr && admission_.backlog().IsLate(session->GetStallDuration());
+  return runtime_.GetTime() < backlog_end_time_ &&
+         IsLate((now_ms - std::min(now_ms, id.GetTimestampMs())) * 1ms);
 }
 
 Task<Result<pb::Reply>> OperationSender::CallLeader(Submission& submission, TimePoint deadline) {

@@ -52,10 +52,9 @@ class OperationSender {
 
  private:
   bool IsOverdue(const pb::Operation& operation) const;
-  bool IsOwnLogLate() const;
-  // Returns null for an operation that is not overdue.
-  Task<Result<std::unique_ptr<BacklogQueue::Share>>> WaitInBacklog(const Submission& submission,
-                                                                   TimePoint deadline);
+  bool IsLate(Duration age) const;
+  Task<> WaitWhileOwnLogIsLate(const PeerRequest& request, TimePoint deadline);
+  void RecordDelayedOperation();
   Task<Result<pb::Reply>> CallLeader(Submission& submission, TimePoint deadline);
   std::optional<PackQueue> PlanPayload(Submission& submission, const std::optional<Route>& route);
   Task<Status> PackPayload(Submission& submission, Task<Result<PackWriter::Location>> upload);
@@ -65,6 +64,7 @@ class OperationSender {
   Task<Status> PinReferences(Submission& submission, TimePoint deadline);
 
   Runtime& runtime_;
+  StoreController& controller_;
   OwnLog& own_log_;
   EpochTracker& epochs_;
   HoldTable& holds_;
@@ -76,6 +76,7 @@ class OperationSender {
   ShardMapCache& maps_;
   WokenShards& woken_shards_;
   PackWriter packs_;
+  TimePoint backlog_end_time_ = TimePoint::min();
 };
 
 }  // namespace deed

@@ -1,5 +1,7 @@
 #include "routing/pack_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -33,10 +35,34 @@ PackWriter::PayloadKey PackWriter::PayloadKey::Create(const pb::Operation& opera
           ComputeCrc32c(payload)};
 }
 
+PackWriter::PackWriter(PoolAccess& pool, ReferenceSource& references)
+    : pool_(pool),
+      uploader_(pool, references),
+      waiters_(pool.controller->tuning()),
+      tasks_(pool.runtime) {}
+
+// The end of an outage also ends the failures of packs, and its backlog must not enter the logs.
+bool PackWriter::IsSuspended() const {
+  return runtime_.GetTime() < suspension_end_time_ && !pool_.delay.IsRecovering(runtime_.GetTime());
+}
+
+bool PackWriter::IsBackgroundPackFull() const {
+  const PackPointer& pack = queues_[std::to_underlying(PackQueue::kBackground)].open_pack;
+  return pack != nullptr &&
+         pack->size_bytes >= pool_.controller->tuning().max_background_pack_bytes &&
+         pool_.controller->GetLinkState() != LinkState::kSpare;
+}
+
+void PackWriter::StartNextWaiter() {
+  if (!IsBackgroundPackFull()) {
+    waiters_.StartNext(runtime_.GetTime(), [](const FlowKey&) { return false; });
+  }
+}
+
 bool PackWriter::CanAcceptPayload(size_t size_bytes) const {
   return unproven_bytes_ + size_bytes <= kMaxUnprovenBytes &&
          !pool_.controller->writes().IsLimited() && !pool_.controller->reads().IsLimited() &&
-         runtime_.GetTime() >= suspension_end_time_;
+         !IsSuspended();
 }
 
 bool PackWriter::HasOperation(const std::string& operation_id) const {
@@ -49,9 +75,20 @@ bool PackWriter::HasOperation(const std::string& operation_id) const {
 
 Task<Result<PackWriter::Location>> PackWriter::StorePayload(PackQueue queue, PayloadKey key,
                                                             Cord payload, TimePoint deadline) {
-  const bool is_retry = HasPayload(key);
-  runtime_.Count<"node.packed_payloads_reused">(is_retry ? 1 : 0);
-  const Entry entry = is_retry ? entries_.at(key) : AppendPayload(queue, key, std::move(payload));
+  Entry entry;
+  {
+    const absl::Cleanup on_end = [this] { StartNextWaiter(); };
+    if (queue == PackQueue::kBackground && !HasPayload(key) && IsBackgroundPackFull()) {
+      runtime_.Count<"admission.backlog_waits">();
+      FairQueue::Entry waiter(waiters_, {}, runtime_.GetTime());
+      if (!co_await waiter.WaitUntilStarted(deadline) || IsSuspended()) {
+        co_return MakeTimeoutError();
+      }
+    }
+    const bool is_retry = HasPayload(key);
+    runtime_.Count<"node.packed_payloads_reused">(is_retry ? 1 : 0);
+    entry = is_retry ? entries_.at(key) : AppendPayload(queue, key, std::move(payload));
+  }
   if (!co_await entry.pack->result.Wait(deadline) || entry.pack->result.Get() == nullptr) {
     co_return MakeTimeoutError();
   }
@@ -90,6 +127,11 @@ PackWriter::Entry PackWriter::AppendPayload(PackQueue queue, const PayloadKey& k
 
 Task<> PackWriter::RunPack(PackQueue queue, PackPointer pack) {
   Queue& state = queues_[std::to_underlying(queue)];
+  co_await pack_ended_.WaitUntil([&] {
+    return queue == PackQueue::kForeground ||
+           state.sent_bytes < pool_.controller->tuning().max_concurrent_background_bytes ||
+           pool_.controller->GetLinkState() == LinkState::kSpare;
+  });
   const TimePoint deadline = runtime_.GetTime() + kPackTimeout;
   co_await SleepUntil(std::max(state.next_close_time, runtime_.GetTime()));
   Result<Permit> permit = co_await pool_.controller->writes().Acquire(Priority::kData, deadline);
@@ -98,12 +140,16 @@ Task<> PackWriter::RunPack(PackQueue queue, PackPointer pack) {
   if (state.open_pack == pack) {
     state.open_pack = nullptr;
   }
+  StartNextWaiter();
+  state.sent_bytes += pack->size_bytes;
   std::shared_ptr<HeldObject> object;
   if (permit.ok()) {
     object = co_await UploadPack(std::exchange(pack->payload, {}), *std::move(permit), deadline);
   }
   DEED_CHECK(unproven_bytes_ >= pack->size_bytes);
   unproven_bytes_ -= pack->size_bytes;
+  state.sent_bytes -= pack->size_bytes;
+  pack_ended_.NotifyAll();
   const bool is_stored = object != nullptr;
   pack->result.Set(std::move(object));
 

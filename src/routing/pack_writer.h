@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "data/uploader.h"
+#include "peer/fair_queue.h"
 #include "routing/payload_policy.h"
 #include "runtime/task_scope.h"
 
@@ -39,8 +40,7 @@ class PackWriter {
   // The bound on the bytes of the packs that are open or being written.
   static constexpr size_t kMaxUnprovenBytes = size_t{32} << 20;
 
-  PackWriter(PoolAccess& pool, ReferenceSource& references)
-      : pool_(pool), uploader_(pool, references), tasks_(pool.runtime) {}
+  PackWriter(PoolAccess& pool, ReferenceSource& references);
 
   // Returns false if a new payload should go to its leader instead, where credits pace it: the
   // packs are at their bound, the store throttles requests, or a pack has lately failed.
@@ -53,7 +53,8 @@ class PackWriter {
 
   // Adds `payload` to the open pack of `queue`, unless HasPayload(key). Fails if its pack is not
   // durable by `deadline` or within 2 s. The bytes should then go to the leader, which may reach
-  // the store although this node does not.
+  // the store although this node does not. On a busy link, a background payload first waits until
+  // the open pack has room.
   Task<Result<Location>> StorePayload(PackQueue queue, PayloadKey key, Cord payload,
                                       TimePoint deadline);
 
@@ -80,8 +81,12 @@ class PackWriter {
   struct Queue {
     PackPointer open_pack;
     TimePoint next_close_time = TimePoint::min();
+    size_t sent_bytes = 0;  // Of the packs in flight.
   };
 
+  bool IsSuspended() const;
+  bool IsBackgroundPackFull() const;
+  void StartNextWaiter();
   Entry AppendPayload(PackQueue queue, const PayloadKey& key, Cord payload);
   Task<> RunPack(PackQueue queue, PackPointer pack);
   Task<std::shared_ptr<HeldObject>> UploadPack(Cord payload, Permit permit, TimePoint deadline);
@@ -93,6 +98,8 @@ class PackWriter {
   std::map<PayloadKey, Entry> entries_;
   size_t unproven_bytes_ = 0;
   TimePoint suspension_end_time_ = TimePoint::min();
+  FairQueue waiters_;  // For room in a background pack.
+  Condition pack_ended_;
   TaskScope tasks_;
 };
 

@@ -1,7 +1,9 @@
 // The choice between an inline payload and a pack, and the limits of packs.
 #include <fmt/core.h>
 
+#include "attempt/store_controller.h"
 #include "routing/pack_writer.h"
+#include "runtime/combinators.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -124,6 +126,36 @@ TEST_F(PayloadPathTest, FailedPackSuspendsPacks) {
   cluster_.scheduler().RunFor(15s);
   CommitAndVerify("remote", "packed");
   EXPECT_EQ(GetCounter("node.payloads_packed"), 1);
+}
+
+TEST_F(PayloadPathTest, LargeBackgroundPacksTakeTurnsOnABusyLink) {
+  StartNodes(LinkState::kSpare);
+  PackWriter packs(origin_->pool(), origin_->core().GetReferenceSource());
+  origin_->pool().controller->link().RecordLateSegment(origin_->runtime().GetTime());
+  size_t max_in_flight_count = 0;
+  size_t in_flight_count = 0;
+  origin_->store().SetInterceptor([&](const sim::StoreEvent& event) {
+    if (event.method == StoreMethod::kPut && event.key.starts_with("packs/")) {
+      in_flight_count += event.is_reply ? -1 : 1;
+      max_in_flight_count = std::max(max_in_flight_count, in_flight_count);
+    }
+    return event.is_reply ? 0ms : 20ms;
+  });
+  const Cord payload(std::string(size_t{1} << 20, 'x'));
+  std::vector<Future<Result<PackWriter::Location>>> locations;
+  TaskScope scope(origin_->runtime());
+  for (uint64_t index = 0; index < 8; ++index) {
+    const PackWriter::PayloadKey key{.content_digest = index, .size_bytes = payload.size()};
+    locations.push_back(
+        SpawnFuture(scope, packs.StorePayload(PackQueue::kBackground, key, payload, kNoDeadline)));
+  }
+  origin_->Run(scope.Join());
+  origin_->store().SetInterceptor(nullptr);
+  for (const auto& location : locations) {
+    ASSERT_TRUE(location.Get().ok());
+    EXPECT_EQ(location.Get()->pack_size, FlowTuning().max_background_pack_bytes);
+  }
+  EXPECT_EQ(max_in_flight_count, 1);
 }
 
 TEST_F(PayloadPathTest, PayloadsStayInlineWhileTheStoreThrottles) {
