@@ -42,3 +42,15 @@ All figures are simulated, with seeds 1 and 2. These are of `cpu_shortage --stol
 With the second row alone, half a base latency gave 440 and 422, and no bypass 458 and 481. Without a shortage, hedges gain about 20 ms: `limited_links` had 220 to 226,
 231 to 242 without hedged reads, and 241 to 246 without early hedges. So they end at a standing queue, not on a busy link.
 The test writes fell from 0.9 and 1.2 to 0.4 and 0.2 a second in `cpu_shortage`.
+
+The largest gain came later, from the [one background pack](flow-control.md#the-backlog). In `cpu_shortage`, the p99 during the fault fell from 6,400 and 6,700 ms to 1,500 and 2,500,
+and it is usual again when the fault ends. The merges wait instead, for up to 5 s at their p99.
+
+## One starved machine
+
+In a later run of the fleet, three machines had 3 of the 3.8 cores that they needed. Their threads were hardly late, but their calls queued for a median of 100 to 330 ms,
+against 15 to 50 ms elsewhere. Their writes took three to six times as long, which is below or near the factor of the store path's test. So they kept their tables for 15 s and more.
+
+A node now also degrades itself after such a queue. The nodes of a machine wait for different times, so that some stay if the first have freed enough CPU time.
+In `starved_machine`, the other callers' p99 in the last 5 s is 206 and 205 ms, instead of 1,588 and 1,600. That of its own callers is 209 and 222, instead of 2,334 and 3,142.
+Shedding only its tables was not built: the callers of one machine are 3% of the fleet's calls, and would still decide its p99.

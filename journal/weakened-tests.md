@@ -200,3 +200,5 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `permitted_errors.py` also judges the code of an error | Stricter | A format version needs `unsupported_format`, an aligned id `invalid_argument`, and a missing object `corrupt`. The `store_error` of an outcome and the gateway's `InternalError` stand for the first and the last. |
 | `tables.pml` binds the marker of a deletion with its decision. Its mutant `MARKER_IS_DROPPED` becomes `MARKER_OUTLASTS_DELETION`, and `deletion_not_announced` has moved to the planner. | Stricter | A marker must now exist exactly while its namespace is deleted. No mutation can remove one. |
 | `rename_of_large_table_times_out.py` sends `rename_namespace` | Equal | It follows the manual, with the same 600,000 parts and the same timeout. |
+| `burst`, `burst_on_limited_links` and `store_outage_on_limited_links` compare their p99 after the fault with that of a run without it, instead of bounding `recovery_s` | Stricter: the old targets were marked as missed, and the new ones are limits | `recovery_s` compared each window of 1,000 calls with a baseline of 600, so it was infinite by chance, even without a fault. |
+| `BacklogLimitTest` is deleted | Deleted with its mechanism | `LargeBackgroundPacksTakeTurnsOnABusyLink` tests the replacement. |
