@@ -92,6 +92,11 @@ LinkState LinkMonitor::GetPathState(TimePoint now, const Path* path) const {
   return state == LinkState::kBusy && is_queue_short ? LinkState::kSpare : state;
 }
 
+bool LinkMonitor::HasLongQueue(TimePoint now) const {
+  return HasStandingQueue(now) &&
+         std::min(queue_delays_.median(), GetTailTransit(now)) > tuning_.max_healthy_queue_delay;
+}
+
 double LinkMonitor::GetHeadroom(TimePoint now) const {
   return AreWritesSlow(now) || HasStandingQueue(now) ? 0 : GetTransitHeadroom(now);
 }

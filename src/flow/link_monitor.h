@@ -42,10 +42,8 @@ class LinkMonitor {
   LinkState GetPathState(TimePoint now, const Path* path) const;
   // Returns true if most calls wait in a queue. A second copy of a request would only join it.
   bool HasStandingQueue(TimePoint now) const { return now < queue_end_time_; }
-  // Returns true if that queue is longer than a store write.
-  bool HasLongQueue(TimePoint now) const {
-    return HasStandingQueue(now) && queue_delays_.median() > tuning_.max_healthy_queue_delay;
-  }
+  // Returns true if that queue is longer than a store write, and not that of one slow callee.
+  bool HasLongQueue(TimePoint now) const;
   // Returns the longest transit that the calls to two peers have lately reached. It is high if the
   // network or this node is congested, and replacing leaders would then only add load.
   Duration GetTailTransit(TimePoint now) const { return second_transit_.Get(now); }
