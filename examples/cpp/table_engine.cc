@@ -175,7 +175,7 @@ void MergeParts(const Table& table, const std::string& claim_version) {
   deed::Put merged = CreateDataPart(table, rows);
   merged.sequence = max_block_number;  // It precedes the parts that were inserted during the merge.
   mutations.emplace_back(std::move(merged));
-  CommitOrExit(table.node, std::move(mutations));
+  (void)CommitOrExit(table.node, std::move(mutations));
 }
 
 Table RenameTable(const Table& table, const std::string& new_name) {

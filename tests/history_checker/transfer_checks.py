@@ -43,9 +43,9 @@ class TransferredTables:
         name = part["name"]
         self.possible_tables[name] = self.possible_tables.get(name, tables) & tables - {None}
         if not self.possible_tables[name] or name in self.refused_names:
-            self.recorder.report_violation("ENG4", "a part is in the wrong table", part, tables)
+            self.recorder.report_violation("ENG5", "a part is in the wrong table", part, tables)
         if self.sequences.setdefault(name, part["sequence"]) != part["sequence"]:
-            self.recorder.report_violation("ENG4", "a sequence has changed", part)
+            self.recorder.report_violation("ENG5", "a sequence has changed", part)
 
     async def transfer_tables(self):
         layout = self.layouts[-1]
@@ -58,7 +58,7 @@ class TransferredTables:
         )
         self.recorder.counts[f"engine {mutation_type}"] += 1
         if reply.status != 200:
-            self.recorder.report_violation("ENG4", "a rename or an exchange failed", reply)
+            self.recorder.report_violation("ENG5", "a rename or an exchange failed", reply)
         self.confirmed_index = len(self.layouts) - 1
 
     async def insert_part(self):
@@ -72,7 +72,7 @@ class TransferredTables:
             return
         self.refused_names.add(name)
         if reply.status != 412 or None not in tables or name in self.possible_tables:
-            self.recorder.report_violation("ENG4", "an insert was refused without a cause", reply)
+            self.recorder.report_violation("ENG5", "an insert was refused without a cause", reply)
 
     async def list_parts(self, namespace, is_required=False):
         """Returns the listed names."""
@@ -86,15 +86,15 @@ class TransferredTables:
         table = identities[0].removeprefix(IDENTITY_PREFIX) if identities else None
         if table not in self.get_tables_since(start_index, namespace):
             self.recorder.report_violation(
-                "ENG4", "a listing has the wrong table", namespace, table
+                "ENG5", "a listing has the wrong table", namespace, table
             )
         for part in parts.values():
             self.record_part(part, {table})
             if self.versions.setdefault((namespace, part["version"]), part["name"]) != part["name"]:
-                self.recorder.report_violation("ENG4", "a version was reused", namespace, part)
+                self.recorder.report_violation("ENG5", "a version was reused", namespace, part)
         expected_names = {name for name, tables in possible_tables.items() if tables == {table}}
         if lost_names := expected_names - parts.keys():
-            self.recorder.report_violation("ENG4", "a table lacks parts", namespace, lost_names)
+            self.recorder.report_violation("ENG5", "a table lacks parts", namespace, lost_names)
         return set(parts)
 
     async def read_namespace(self):
@@ -104,7 +104,7 @@ class TransferredTables:
         reply = await self.recorder.send_until_answered("GET", get_path(namespace, "properties"))
         table = reply.json.get("attributes", {}).get("table")
         if table not in self.get_tables_since(start_index, namespace):
-            self.recorder.report_violation("ENG4", "the properties are of another table", reply)
+            self.recorder.report_violation("ENG5", "the properties are of another table", reply)
 
     async def repeat_call(self, call, max_delay_s):
         while self.recorder.is_running():
@@ -130,4 +130,4 @@ class TransferredTables:
         )
         listings = [await self.list_parts(name, is_required=True) for name in self.namespaces]
         if lost_names := self.possible_tables.keys() - set().union(*listings):
-            self.recorder.report_violation("ENG4", "no table has these parts", lost_names)
+            self.recorder.report_violation("ENG5", "no table has these parts", lost_names)
