@@ -74,19 +74,19 @@ void PoolGuard::RecordAcknowledgedPosition(LogId log, uint64_t position) {
   if (position == 0) {
     return;
   }
-  const auto [entry, is_new] = acknowledged_positions_.try_emplace(log);
+  const auto [entry, is_new] = acknowledged_positions_.try_emplace(log.value);
   entry->second = std::max(entry->second, position);
   if (is_new) {
     witnessed_logs_.push_back(log);
   }
   if (witnessed_logs_.size() > kMaxWitnessedLogCount) {
-    acknowledged_positions_.erase(witnessed_logs_.front());
+    acknowledged_positions_.erase(witnessed_logs_.front().value);
     witnessed_logs_.pop_front();
   }
 }
 
 uint64_t PoolGuard::GetAcknowledgedPosition(LogId log) const {
-  const auto entry = acknowledged_positions_.find(log);
+  const auto entry = acknowledged_positions_.find(log.value);
   return entry == acknowledged_positions_.end() ? 0 : entry->second;
 }
 

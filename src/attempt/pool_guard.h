@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <cstdint>
 #include <deque>
@@ -87,7 +89,7 @@ class PoolGuard {
   std::string pool_id_;
   bool is_upgrading_ = false;
   std::map<std::string, Watermark> watermarks_;
-  std::map<LogId, uint64_t> acknowledged_positions_;
+  absl::flat_hash_map<uint64_t, uint64_t> acknowledged_positions_;  // By log id.
   std::deque<LogId> witnessed_logs_;  // The keys of `acknowledged_positions_`, oldest first.
   std::function<Task<Status>(TimePoint)> store_check_;
   Status status_;

@@ -598,12 +598,15 @@ Task<Result<Outcome>> NodeCore::RunSubmission(Task<Result<Outcome>> submission,
     co_return MakeError(StatusCode::kPermissionDenied, "the node is read-only");
   }
   components_->placement.traffic().RecordSubmission();
-  Result<Outcome> outcome = MakeError(StatusCode::kOverloaded, "the node has {} pending operations",
-                                      kMaxPendingOperationCount);
-  if (components_->pending_operations.size() < kMaxPendingOperationCount) {
-    const auto pending_entry = components_->pending_operations.Add(runtime.GetTime());
-    outcome = co_await RunUntilClosed(std::move(submission));
+  if (components_->pending_operations.size() >= kMaxPendingOperationCount) {
+    runtime.Count<"node.operations_unresolved">();
+    co_return MakeUnresolvedOutcome(
+        id, home,
+        MakeError(StatusCode::kOverloaded, "the node has {} pending operations",
+                  kMaxPendingOperationCount));
   }
+  const auto pending_entry = components_->pending_operations.Add(runtime.GetTime());
+  Result<Outcome> outcome = co_await RunUntilClosed(std::move(submission));
   // The error of a stopped process replaces any result, even that of a stored operation.
   if (IsTransient(outcome.code()) || outcome.code() == StatusCode::kCorrupt ||
       (!outcome.ok() && components_->pool.guard->is_stopped())) {

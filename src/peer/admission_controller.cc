@@ -82,7 +82,7 @@ Task<Status> AdmissionController::AdmitClientRequest(FlowKey key, TimePoint dead
 
 std::shared_ptr<CreditWindow> AdmissionController::GetWindow(const FlowKey& key) {
   if (windows_.size() >= next_sweep_size_) {
-    std::erase_if(windows_, [](const auto& entry) {
+    absl::erase_if(windows_, [](const auto& entry) {
       return entry.second.use_count() == 1 && entry.second->IsIdle();
     });
     next_sweep_size_ = std::max(kMinSweepSize, 2 * windows_.size());

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -89,9 +89,9 @@ class AdmissionController {
   const std::function<bool(std::string_view)> is_split_;
   InlineLimit inline_limit_{tuning_, runtime_.GetTime()};
 
-  std::map<FlowKey, std::shared_ptr<CreditWindow>> windows_;
-  size_t next_sweep_size_ = 0;                     // Of `windows_`.
-  std::map<std::string, uint64_t> payload_bytes_;  // By namespace. No value is zero.
+  absl::flat_hash_map<FlowKey, std::shared_ptr<CreditWindow>> windows_;
+  size_t next_sweep_size_ = 0;                                // Of `windows_`.
+  absl::flat_hash_map<std::string, uint64_t> payload_bytes_;  // By namespace. No value is zero.
 
   DemandMeter demand_;
 

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <chrono>
 #include <cmath>
-#include <map>
 #include <string>
 
 #include "runtime/runtime.h"
@@ -19,11 +20,11 @@ class DemandMeter {
   // A negative `operation_count` takes an arrival back.
   double RecordArrival(const std::string& namespace_name, double operation_count, TimePoint now) {
     if (now >= next_sweep_time_) {
-      std::erase_if(demands_,
-                    [&](const auto& entry) { return entry.second.time < now - kSweepInterval; });
+      absl::erase_if(demands_,
+                     [&](const auto& entry) { return entry.second.time < now - kSweepInterval; });
       next_sweep_time_ = now + kSweepInterval;
     }
-    Demand& demand = demands_.try_emplace(namespace_name, 0, now).first->second;
+    Demand& demand = demands_.try_emplace(namespace_name, Demand{0, now}).first->second;
     const double load = demand.load * std::exp((demand.time - now) / kTimeConstant);
     demand = {load + operation_count / kTimeConstant.count(), now};
     return std::max(load, 0.0);
@@ -38,7 +39,7 @@ class DemandMeter {
     TimePoint time;
   };
 
-  std::map<std::string, Demand> demands_;
+  absl::flat_hash_map<std::string, Demand> demands_;
   TimePoint next_sweep_time_ = TimePoint::min();
 };
 

@@ -24,6 +24,11 @@ enum class RequestKind : uint8_t { kPublish, kTransaction, kRead };
 struct FlowKey {
   auto operator<=>(const FlowKey&) const = default;
 
+  template <typename Hasher>
+  friend Hasher AbslHashValue(Hasher hasher, const FlowKey& key) {
+    return Hasher::combine(std::move(hasher), key.namespace_name, key.kind);
+  }
+
   std::string namespace_name;
   RequestKind kind{};
 };

@@ -126,7 +126,7 @@ PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
     return entry->second;
   }
   if (peers_.size() >= kMaxIdlePeerCount) {
-    std::erase_if(peers_, [](const auto& entry) { return entry.second.use_count() == 1; });
+    absl::erase_if(peers_, [](const auto& entry) { return entry.second.use_count() == 1; });
   }
   return peers_[address] =
              std::make_shared<Peer>(address, LinkMonitor::Path(pool_.controller->tuning()));

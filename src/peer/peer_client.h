@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <optional>
 #include <string>
@@ -120,7 +121,7 @@ class PeerClient {
   const PeerTuning tuning_;
   PeerVerifier& verifier_;
   PeerTransport* transport_;
-  std::map<std::string, PeerPointer> peers_;
+  absl::flat_hash_map<std::string, PeerPointer> peers_;
   PauseDetector pauses_{runtime_};
   TaskScope pings_;
   SingleFlight<uint64_t> verifications_{runtime_};  // By process id.

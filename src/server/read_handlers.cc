@@ -209,6 +209,7 @@ Task<Status> HandleReadArchive(ApiRequest& request) {
     const bool is_large = result.batch.size > kMaxSmallReservationBytes;
     auto write_batch = [writer, is_last, batch = std::move(result.batch),
                         contents = std::move(result.contents)]() -> Result<Cord> {
+      writer->ReserveOutput(batch.size + (contents.size() + 1) * 2 * kTarBlockBytes);
       DEED_RETURN_IF_ERROR(ForwardBatch(batch, contents, *writer));
       DEED_RETURN_IF_ERROR(is_last ? writer->Finish() : Status());
       return Cord(writer->TakeOutput());

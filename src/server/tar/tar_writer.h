@@ -34,6 +34,7 @@ class TarWriter final : public FileSink {
   // Ends the last file and writes the end-of-archive marker.
   Status Finish();
 
+  void ReserveOutput(size_t size) { output_.reserve(output_.size() + size); }
   // Returns the bytes encoded since the previous call.
   std::string TakeOutput();
   size_t GetOutputSize() const { return output_.size(); }
