@@ -311,6 +311,23 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/ChangePage'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/namespaces/{namespace}/log:
+    parameters:
+    - {$ref: '#/components/parameters/namespace'}
+    - {$ref: '#/components/parameters/timeout_ms'}
+    get:
+      operationId: readLog
+      summary: Reads a page of the retained transactions. Pass its revision as after, until a page is empty.
+      parameters:
+      - {$ref: '#/components/parameters/after'}
+      - {$ref: '#/components/parameters/include_attributes'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ChangePage'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/namespaces/{namespace}/properties:
     parameters:
     - {$ref: '#/components/parameters/namespace'}
@@ -475,6 +492,19 @@ paths:
           content:
             application/json:
               schema: {type: object}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/top:
+    parameters:
+    - {$ref: '#/components/parameters/timeout_ms'}
+    get:
+      operationId: getTop
+      summary: Sums the recent requests of all members, by namespace and by principal.
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Top'}
         default: {$ref: '#/components/responses/Error'}
   /healthz:
     parameters:
@@ -702,6 +732,7 @@ components:
         shard_key_delimiter: {type: string}
         reason: {type: string}
         message: {type: string}
+        principal: {type: string}
         mutation_index: {type: integer, format: int64}
         evidence:
           type: object
@@ -836,9 +867,13 @@ components:
           items: {$ref: '#/components/schemas/FileRange'}
     Change:
       type: object
-      required: [operation_id, added, removed]
+      required: [operation_id, principal, commit_time_ms, added, removed]
       properties:
         operation_id: {type: string}
+        principal: {type: string}
+        commit_time_ms: {type: integer, format: int64}
+        dropped_prefix: {type: string, description: 'Only in the log, in place of the parts of a large drop.'}
+        parts_omitted: {type: boolean, description: 'Only in the log, for a transaction above 32 MiB.'}
         added:
           type: array
           items: {$ref: '#/components/schemas/PartInfo'}
@@ -853,6 +888,38 @@ components:
         changes:
           type: array
           items: {$ref: '#/components/schemas/Change'}
+    Top:
+      type: object
+      required: [node_count, unreachable_server_ids, store_writes_per_second, store_reads_per_second, namespaces, principals]
+      properties:
+        node_count: {type: integer, format: int64}
+        unreachable_server_ids:
+          type: array
+          items: {type: string}
+        store_writes_per_second: {type: number}
+        store_reads_per_second: {type: number}
+        namespaces:
+          type: array
+          items: {$ref: '#/components/schemas/TopRow'}
+        principals:
+          type: array
+          items: {$ref: '#/components/schemas/TopRow'}
+    TopRow:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string, description: Empty for the sum of all others.}
+        writes_per_second: {type: number}
+        reads_per_second: {type: number}
+        failures_per_second: {type: number}
+        written_bytes_per_second: {type: number}
+        read_bytes_per_second: {type: number}
+        write_p50_ms: {type: number}
+        write_p99_ms: {type: number}
+        read_p50_ms: {type: number}
+        read_p99_ms: {type: number}
+        store_writes_per_second: {type: number}
+        store_reads_per_second: {type: number}
     Upload:
       type: object
       required: [upload_id]

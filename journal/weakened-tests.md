@@ -202,3 +202,5 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `rename_of_large_table_times_out.py` sends `rename_namespace` | Equal | It follows the manual, with the same 600,000 parts and the same timeout. |
 | `burst`, `burst_on_limited_links` and `store_outage_on_limited_links` compare their p99 after the fault with that of a run without it, instead of bounding `recovery_s` | Stricter: the old targets were marked as missed, and the new ones are limits | `recovery_s` compared each window of 1,000 calls with a baseline of 600, so it was infinite by chance, even without a fault. |
 | `BacklogLimitTest` is deleted | Deleted with its mechanism | `LargeBackgroundPacksTakeTurnsOnABusyLink` tests the replacement. |
+| `test_http_returns_one_entry_for_each_transaction` also expects `principal` and `commit_time_ms` | Stricter | The feed has these fields now. |
+| `test_rolling_restart_under_the_benchmark_fences_no_leader` turns off the log of slow requests | Equal | It still requires an empty log. A request of over a second was no failure before either. |

@@ -106,6 +106,7 @@ struct DeedOutcome {
   ptrdiff_t mutation_index;  // -1 unless one mutation caused a refusal.
   const struct DeedBoundName* parts;
   size_t part_count;
+  const char* principal;
 };
 
 struct DeedPartInfo {
@@ -156,6 +157,8 @@ struct DeedChange {
   size_t added_count;
   const struct DeedRemovedPart* removed;
   size_t removed_count;
+  const char* principal;
+  uint64_t commit_time_ms;
 };
 
 struct DeedChangePage {

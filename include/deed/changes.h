@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,7 @@ struct ChangeRequest {
   // Bounds the wait for the first change. Reads of the store may take 2 s longer.
   std::chrono::milliseconds timeout = kDefaultTimeout;
   bool include_attributes = false;  // Sets PartInfo::attributes of the added parts.
-  // Reads the log of the retained transactions instead of the feed (docs/access.md). `after` is
+  // Reads the log of the retained transactions instead of the feed (docs/audit.md). `after` is
   // then the revision of the previous page of the log, and by default precedes the oldest entry.
   // The call waits for no change, so an empty page ends the log.
   bool reads_log = false;
@@ -39,8 +40,9 @@ struct ChangeEntry {
   // See Transaction::principal. It is "ttl" if the removed parts have expired.
   std::string principal = {};
   uint64_t commit_time_ms = 0;
-  bool are_parts_omitted =
-      false;  // Only in the log: both lists are empty, since they are too long.
+  // Only the log sets these two, in place of the parts of a large transaction or of a large drop.
+  bool are_parts_omitted = false;
+  std::optional<std::string> dropped_prefix = {};
 };
 
 struct ChangePage {

@@ -234,6 +234,11 @@ class Node {
   virtual void GetStatusAsync(Callback<NodeStatus> callback) = 0;
   Result<NodeStatus> GetStatus();
 
+  // Returns the metrics of docs/operations.md in the text format of Prometheus. It omits those of
+  // the collector if the store does not answer within 2 s.
+  virtual void GetMetricsAsync(Callback<std::string> callback) = 0;
+  Result<std::string> GetMetrics();
+
   // Reads the registered logs from the store, and asks their writers. Sorted by server id.
   virtual void ListMembersAsync(std::chrono::milliseconds timeout,
                                 Callback<std::vector<MemberStatus>> callback) = 0;

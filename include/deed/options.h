@@ -118,6 +118,8 @@ struct NodeOptions {
   std::string cache_directory = {};
   // Bound on the files in `cache_directory`. At least 16 MiB.
   uint64_t cache_directory_limit_bytes = uint64_t{10} << 30;
+  // A server logs the calls that take longer, with their stages. Zero logs none.
+  std::chrono::milliseconds slow_request_threshold = std::chrono::seconds(1);
 };
 
 }  // namespace deed

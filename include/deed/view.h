@@ -83,6 +83,7 @@ struct RestoreRequest {
   // For a caller that may send a request twice: any new id. Once a request with this id has
   // committed a transaction, the others only continue the restore, and never restart it.
   std::optional<OperationId> call_id = {};
+  std::string principal = {};  // Of its transactions; see Transaction::principal.
 };
 
 struct RestoreReport {

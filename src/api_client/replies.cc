@@ -166,6 +166,13 @@ Result<Json> DecodeStatusReply(const HttpResponse& response) {
   return DecodeResult(response, [](const Json& body) { return body.contains("server_id"); });
 }
 
+Result<Json> DecodeTopReply(const HttpResponse& response) {
+  return DecodeResult(response, [](const Json& body) {
+    return HasField(body, "namespaces", Json::value_t::array) &&
+           HasField(body, "principals", Json::value_t::array);
+  });
+}
+
 Result<Json> DecodeFleetReply(const HttpResponse& response) {
   return DecodeResult(response, [](const Json& body) {
     return HasField(body, "members", Json::value_t::array) &&

@@ -35,6 +35,7 @@ Result<Json> DecodeListNamespacesReply(const HttpResponse& response, const ListO
 Result<Json> DecodePropertiesReply(const HttpResponse& response, const std::string& namespace_name);
 Result<Json> DecodeStatusReply(const HttpResponse& response);
 Result<Json> DecodeFleetReply(const HttpResponse& response);
+Result<Json> DecodeTopReply(const HttpResponse& response);
 
 // For an opening, a renewal or a release. The `view_id` of an opening is empty.
 Result<Json> DecodeViewReply(const HttpResponse& response, const ViewRequest& view);

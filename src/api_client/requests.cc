@@ -154,7 +154,8 @@ std::string EncodeResolvePartsBody(const ResolveRequest& request) {
 }
 
 HttpRequestHead CreateChangesRequest(const ChangeRequest& request) {
-  HttpRequestHead head{"GET", FormatPath(request.namespace_name, "changes"), {}};
+  HttpRequestHead head{
+      "GET", FormatPath(request.namespace_name, request.reads_log ? "log" : "changes"), {}};
   if (!request.after.empty()) {
     AddParameter("after", request.after, head);
   }

@@ -41,6 +41,7 @@ HttpRequestHead CreateRestoreRequest(std::string_view namespace_name, const Oper
 
 inline HttpRequestHead CreateStatusRequest() { return {"GET", "/v1/status", {}}; }
 inline HttpRequestHead CreateFleetRequest() { return {"GET", "/v1/fleet", {}}; }
+inline HttpRequestHead CreateTopRequest() { return {"GET", "/v1/top", {}}; }
 inline HttpRequestHead CreateHealthRequest() { return {"GET", "/healthz", {}}; }
 
 void AddTimeout(std::chrono::milliseconds timeout, HttpRequestHead& head);

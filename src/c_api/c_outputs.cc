@@ -77,7 +77,8 @@ DeedOutcome CreateOutput(const Outcome& outcome, OutputOwner& owner) {
           .mutation_index =
               outcome.mutation_index ? static_cast<ptrdiff_t>(*outcome.mutation_index) : -1,
           .parts = CreateArray(outcome.parts, owner, convert),
-          .part_count = outcome.parts.size()};
+          .part_count = outcome.parts.size(),
+          .principal = outcome.principal.c_str()};
 }
 
 DeedPart CreateOutput(const Part& part, OutputOwner& owner) {
@@ -99,9 +100,13 @@ DeedChangePage CreateOutput(const ChangePage& page, OutputOwner& owner) {
     return DeedRemovedPart{part.name.c_str(), part.version.c_str()};
   };
   const auto convert_change = [&](const ChangeEntry& change) {
-    return DeedChange{FormatOperationId(change.operation_id), CreatePartInfos(change.added, owner),
-                      change.added.size(), CreateArray(change.removed, owner, convert_removal),
-                      change.removed.size()};
+    return DeedChange{FormatOperationId(change.operation_id),
+                      CreatePartInfos(change.added, owner),
+                      change.added.size(),
+                      CreateArray(change.removed, owner, convert_removal),
+                      change.removed.size(),
+                      change.principal.c_str(),
+                      change.commit_time_ms};
   };
   return {page.revision.c_str(), CreateArray(page.changes, owner, convert_change),
           page.changes.size()};

@@ -65,7 +65,12 @@ pb::HistoryReply ChangeIndex::AnswerHistory(const pb::HistoryRequest& request,
   pb::HistoryReply reply;
   *reply.mutable_position() = lineage.GetPosition(last_index);
   const uint64_t index = request.after().index();
-  if (index < std::max(lineage.min_index(), message_.min_index())) {
+  const uint64_t min_index = std::max(lineage.min_index(), message_.min_index());
+  if (request.skips_expired_changes()) {
+    pb::HistoryRequest retained = request;
+    retained.mutable_after()->set_index(std::max(index, min_index));
+    ListSlots(retained, reply);
+  } else if (index < min_index) {
     reply.set_expiry_reason("is no longer retained");
   } else if (request.ignores_log_id()) {
     if (index <= last_index) {

@@ -63,6 +63,15 @@ Result<pb::RevisionToken> TokenCodec::DecodeRevision(std::string_view option_nam
   return revision;
 }
 
+Result<pb::LogToken> TokenCodec::DecodeLogToken(std::string_view text) const {
+  pb::LogToken token;
+  DEED_RETURN_IF_ERROR(Decode("after", text, token));
+  if (std::cmp_greater(token.shards_size(), kMaxShardCount + 1)) {
+    return MakeError(StatusCode::kInvalidArgument, "after has invalid shards");
+  }
+  return token;
+}
+
 std::string TokenCodec::EncodeCommitRevision(const pb::Receipt& receipt) const {
   pb::RevisionToken revision;
   revision.set_is_lower_bound(true);

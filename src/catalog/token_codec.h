@@ -33,6 +33,8 @@ class TokenCodec {
   // Accepts the revision of a commit too. The result omits each shard whose position is unknown, or
   // is in no log.
   Result<MinPositions> DecodeMinRevision(std::string_view text) const;
+  std::string EncodeLogToken(const pb::LogToken& token) const { return Encode(token); }
+  Result<pb::LogToken> DecodeLogToken(std::string_view text) const;
   // `list` is the request for the page. It must start after a listed entry.
   std::string EncodePageToken(const pb::Request::List& list,
                               const pb::RevisionToken& revision) const;

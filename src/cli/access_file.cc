@@ -51,25 +51,57 @@ Status AddPatterns(const toml::node& value, bool is_exact,
   return {};
 }
 
+Status ReadAccessFlag(const toml::key& key, const toml::node& value, bool& flag) {
+  flag = value.value_exact<bool>().value_or(false);
+  return value.is_boolean()
+             ? Status()
+             : MakeLineError(key.source(), fmt::format("{} must be true or false", key.str()));
+}
+
+Status ReadRate(const toml::key& key, const toml::node& value, uint64_t& rate) {
+  const int64_t number = value.value_exact<int64_t>().value_or(0);
+  if (number <= 0) {
+    return MakeLineError(key.source(), fmt::format("{} must be a positive integer", key.str()));
+  }
+  rate = static_cast<uint64_t>(number);
+  return {};
+}
+
+Status ParseEntryField(const toml::key& key, const toml::node& value, Entry& entry) {
+  AccessScope& scope = entry.scope;
+  if (key == "secret") {
+    entry.secret = value.value_exact<std::string>().value_or("");
+    return value.is_string() ? Status() : MakeLineError(key.source(), "secret must be a string");
+  }
+  if (key == "read" || key == "read-names") {
+    return AddPatterns(value, key == "read-names", scope.read_patterns);
+  }
+  if (key == "write" || key == "write-names") {
+    return AddPatterns(value, key == "write-names", scope.write_patterns);
+  }
+  if (key == "monitor" || key == "erase") {
+    return ReadAccessFlag(key, value, key == "erase" ? scope.may_erase : scope.may_monitor);
+  }
+  if (key == "requests-per-second") {
+    return ReadRate(key, value, scope.max_requests_per_second);
+  }
+  if (key == "bytes-per-second") {
+    return ReadRate(key, value, scope.max_bytes_per_second);
+  }
+  // The key is not quoted, since it may be a misplaced secret.
+  return MakeLineError(key.source(),
+                       "expected secret, read, write, read-names, write-names, erase, "
+                       "monitor, requests-per-second or bytes-per-second; put a name that contains "
+                       "'.' in quotes");
+}
+
 Result<Entry> ParseEntry(const toml::key& name, const toml::node& node) {
   if (!node.is_table()) {
     return MakeLineError(name.source(), "expected a table [tokens.NAME] or [s3-keys.ID]");
   }
   Entry entry{.scope = {.name = std::string(name.str())}};
   for (const auto& [key, value] : *node.as_table()) {
-    if (key == "secret" && value.is_string()) {
-      entry.secret = value.ref<std::string>();
-    } else if (key == "read" || key == "read-names") {
-      DEED_RETURN_IF_ERROR(AddPatterns(value, key == "read-names", entry.scope.read_patterns));
-    } else if (key == "write" || key == "write-names") {
-      DEED_RETURN_IF_ERROR(AddPatterns(value, key == "write-names", entry.scope.write_patterns));
-    } else if (key == "monitor" && value.is_boolean()) {
-      entry.scope.may_monitor = value.ref<bool>();
-    } else {
-      return MakeLineError(key.source(),
-                           "expected secret (a string), read, write, read-names, write-names or "
-                           "monitor (a boolean); put a name that contains '.' in quotes");
-    }
+    DEED_RETURN_IF_ERROR(ParseEntryField(key, value, entry));
   }
   return entry;
 }

@@ -36,6 +36,7 @@ class Client {
   virtual Result<Json> GetProperties(const std::string& namespace_name) = 0;
   virtual Result<Json> GetStatus() = 0;
   virtual Result<Json> GetFleet() = 0;
+  virtual Result<Json> GetTop() = 0;
 
   virtual Result<Json> OpenView(const OpenViewRequest& request) = 0;
   virtual Result<Json> RenewView(const ViewRequest& request) = 0;

@@ -9,10 +9,13 @@
 #include "cli/client.h"
 #include "cli/part_stream.h"
 #include "cli/upload_commit.h"
+#include "library/server_host.h"
 #include "server/json_encoding.h"
 #include "server/part_writer_sink.h"
+#include "server/top_encoding.h"
 #include "server/transaction_json.h"
 #include "server/view_json.h"
+#include "service/node_service.h"
 
 namespace deed {
 namespace {
@@ -89,6 +92,12 @@ class EmbeddedClient final : public Client {
       }
     }
     return fleet;
+  }
+
+  Result<Json> GetTop() override {
+    const ServerHost host = GetServerHost(*node_);
+    return Encode(host.loop.RunBlocking(
+        [&] { return host.service.SumRequestReports(host.service.GetDeadline(timeout_)); }));
   }
 
   Result<Json> OpenView(const OpenViewRequest& request) override {

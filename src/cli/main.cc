@@ -13,6 +13,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddMutationCommands(program);
   deed::AddReadCommands(program);
   deed::AddWatchCommand(program);
+  deed::AddLogCommand(program);
   deed::AddViewCommands(program);
   deed::AddBackupCommand(program);
   deed::AddRecoverCommand(program);
@@ -20,6 +21,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddImportCommand(program);
   deed::AddExportCommand(program);
   deed::AddStatusCommands(program);
+  deed::AddTopCommand(program);
   deed::AddUsageCommand(program);
   deed::AddCollectorCommands(program);
   deed::AddZonalCommands(program);

@@ -12,6 +12,7 @@
 #include "cli/node_settings.h"
 #include "runtime/termination_signals.h"
 #include "server/api_server.h"
+#include "service/node_service.h"
 
 namespace deed {
 namespace {
@@ -67,6 +68,7 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
   node.split_load = arguments.settings.split_load;
   node.join_delay = arguments.settings.join_delay;
   node.allows_zonal_fallback = arguments.settings.allows_zonal_fallback;
+  node.slow_request_threshold = arguments.settings.slow_request_threshold;
   node.pool_settings = arguments.settings.pool;
   node.collector = arguments.settings.collector;
   // The node's threads inherit the blocked signals, while this one lets them interrupt a slow open.
@@ -78,14 +80,13 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
 }
 
 Result<std::unique_ptr<Gateway>> StartGateway(Node& node, const GatewayArguments& arguments,
-                                              const ApiServerOptions& api, Metrics& metrics) {
+                                              const ApiServerOptions& api) {
   DEED_RETURN_IF_ERROR(
       arguments.CheckReceiptRetention(GetServerHost(node).service.GetReceiptRetention()));
   return Gateway::Start(GetServerHost(node),
                         {.http = {.listen_address = arguments.listen_address, .tls = api.http.tls},
                          .protocol = {.domain = arguments.domain},
                          .access = api.access,
-                         .metrics = &metrics,
                          .upload_expiry = arguments.upload_expiry});
 }
 
@@ -151,8 +152,7 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
                 {"pid", getpid()}};
   std::unique_ptr<Gateway> gateway;
   if (has_gateway) {
-    DEED_ASSIGN_OR_RETURN(
-        gateway, StartGateway(*node, arguments.gateway, server_options, server->GetMetrics()));
+    DEED_ASSIGN_OR_RETURN(gateway, StartGateway(*node, arguments.gateway, server_options));
     ready["s3_url"] = gateway->GetUrl();
   }
   if (generated_key) {  // Nobody knows it until it is printed.

@@ -55,6 +55,8 @@ void NodeSettings::AddOptions(CLI::App& command) {
           "--zonal-fallback", [this] { allows_zonal_fallback = true; },
           "Serve while two zonal buckets are unreachable; unsafe if the process is restored from a "
           "memory snapshot"),
+      AddSecondsOption(command, "--slow-request-threshold", slow_request_threshold,
+                       "Requests that take longer are logged; 0 logs none"),
       AddSecondsOption(command, "--shutdown-delay", shutdown_delay,
                        "Time after SIGTERM in which only /healthz answers 503"),
       command

@@ -27,6 +27,7 @@ struct NodeSettings {
   uint32_t split_load = NodeOptions().split_load;
   std::chrono::milliseconds join_delay = NodeOptions().join_delay;
   bool allows_zonal_fallback = NodeOptions().allows_zonal_fallback;
+  std::chrono::milliseconds slow_request_threshold = NodeOptions().slow_request_threshold;
   std::chrono::milliseconds shutdown_delay{0};
   std::vector<const CLI::Option*> options;
 };

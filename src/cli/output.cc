@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <absl/time/time.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -62,6 +63,30 @@ std::string FormatValue(const Json& value) {
 
 std::string FormatAttributeColumn(const Json& part) {
   return part.contains("attributes") ? '\t' + FormatCompactJson(part["attributes"]) : "";
+}
+
+std::string FormatTable(const std::vector<std::vector<std::string>>& rows) {
+  std::vector<size_t> widths(rows.at(0).size());
+  for (const std::vector<std::string>& row : rows) {
+    std::ranges::transform(row, widths, widths.begin(), [](const std::string& cell, size_t width) {
+      return std::max(width, cell.size());
+    });
+  }
+  std::string text;
+  for (const std::vector<std::string>& row : rows) {
+    for (size_t index = 0; index + 1 < widths.size(); ++index) {
+      text += fmt::format("{:<{}}  ", row.at(index), widths.at(index));
+    }
+    text += row.back() + '\n';
+  }
+  return text;
+}
+
+std::string FormatTimestamp(const Json& time_ms) {
+  return time_ms.is_number_integer() && time_ms > 0
+             ? absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ",
+                                absl::FromUnixMillis(time_ms.get<int64_t>()), absl::UTCTimeZone())
+             : "-";
 }
 
 std::string FormatBytes(uint64_t byte_count) {

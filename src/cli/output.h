@@ -3,6 +3,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "cli/common_options.h"
 #include "deed/status.h"
@@ -30,6 +31,12 @@ std::string FormatValue(const Json& value);
 
 // Returns a tab and the JSON of the `attributes` of a listed part, if it has that field.
 std::string FormatAttributeColumn(const Json& part);
+
+// Returns the rows, which have equal lengths, as lines with aligned columns.
+std::string FormatTable(const std::vector<std::vector<std::string>>& rows);
+
+// Returns a Unix time in milliseconds as in RFC 3339, or "-" for anything but a positive integer.
+std::string FormatTimestamp(const Json& time_ms);
 
 // Returns a size for people, such as "512 B" or "1.5 MiB".
 std::string FormatBytes(uint64_t byte_count);

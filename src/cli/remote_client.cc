@@ -128,6 +128,7 @@ class RemoteClient final : public Client {
     return CallAndDecode(CreateStatusRequest(), DecodeStatusReply);
   }
   Result<Json> GetFleet() override { return CallAndDecode(CreateFleetRequest(), DecodeFleetReply); }
+  Result<Json> GetTop() override { return CallAndDecode(CreateTopRequest(), DecodeTopReply); }
 
   Result<Json> OpenView(const OpenViewRequest& request) override {
     return CallAndDecode(CreateOpenViewRequest(request), DecodeViewReply,

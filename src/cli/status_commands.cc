@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
 #include <utility>
 #include <vector>
 
@@ -15,9 +14,6 @@
 
 namespace deed {
 namespace {
-
-constexpr size_t kColumnCount = 7;
-using Row = std::array<std::string, kColumnCount>;
 
 // A log that was sealed belongs to a process that has exited, which is no fault.
 bool IsUnhealthy(const Json& member) {
@@ -40,7 +36,7 @@ std::string DescribeReachability(const Json& member) {
 }
 
 std::string FormatMemberTable(const Json& members) {
-  std::vector<Row> rows = {
+  std::vector<std::vector<std::string>> rows = {
       {"SERVER", "ADDRESS", "LOG", "REACHABLE", "NAMESPACES", "EPOCH", "PENDING"}};
   for (const Json& member : members) {
     const auto format_field = [&](const char* key) {
@@ -51,20 +47,7 @@ std::string FormatMemberTable(const Json& members) {
                     format_field("led_namespace_count"), format_field("epoch"),
                     format_field("pending_operation_count")});
   }
-  std::array<size_t, kColumnCount> widths{};
-  for (const Row& row : rows) {
-    std::ranges::transform(row, widths, widths.begin(), [](const std::string& cell, size_t width) {
-      return std::max(width, cell.size());
-    });
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (size_t index = 0; index + 1 < kColumnCount; ++index) {
-      text += fmt::format("{:<{}}  ", row.at(index), widths.at(index));
-    }
-    text += row.back() + '\n';
-  }
-  return text;
+  return FormatTable(rows);
 }
 
 std::string FormatBottlenecks(const Json& members) {

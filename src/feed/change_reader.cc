@@ -19,9 +19,8 @@ namespace {
 constexpr Duration kReadMargin = 2s;
 constexpr size_t kMaxShardsInFlight = 16;
 constexpr size_t kMinOffloadedBytes = size_t{256} << 10;
-// Estimates for the memory budget. The second covers the entries and their JSON.
+// An estimate for the memory budget.
 constexpr size_t kEventBytesPerSegment = size_t{1} << 20;
-constexpr size_t kDecodedBytesFactor = 12;
 // Bounds the events that wait for the other shares of their transactions.
 constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
 
@@ -266,7 +265,7 @@ class ChangeReader::Call {
     const size_t size_bytes = CountBytes(prefixes);
     if (memory_ != nullptr && size_bytes > 0) {
       DEED_CO_RETURN_IF_ERROR(co_await memory_->Resize(runtime_, MemoryClass::kBulkReply,
-                                                       kDecodedBytesFactor * size_bytes,
+                                                       kDecodedEventBytesFactor * size_bytes,
                                                        deadline_ + kReadMargin));
     }
     const bool is_large = size_bytes >= kMinOffloadedBytes;

@@ -93,21 +93,6 @@ class TransactionGraph {
   std::map<std::string, size_t> last_writers_;  // By name.
 };
 
-Result<ChangeEntry> DecodeEvent(const pb::FeedEvent& event, bool includes_attributes) {
-  pb::FeedParts parts;
-  DEED_RETURN_IF_ERROR(ParseMessage(event.parts(), parts));
-  ChangeEntry entry{.operation_id = {CopyBytes<16>(event.operation_id())},
-                    .principal = event.principal(),
-                    .commit_time_ms = event.time_ms()};
-  for (const pb::Part& part : parts.added()) {
-    entry.added.push_back(GetPartInfo(part, includes_attributes));
-  }
-  for (const pb::Part& part : parts.removed()) {
-    entry.removed.push_back({part.name(), FormatVersion(part.version())});
-  }
-  return entry;
-}
-
 // Shortens `sizes`, the lengths of the prefixes, until they divide no transaction.
 void ExcludePartialTransactions(const std::vector<EventList>& queues, std::vector<size_t>& sizes) {
   std::map<uint64_t, std::vector<ShareLocation>> shares;  // By try id.
@@ -137,6 +122,21 @@ void ExcludePartialTransactions(const std::vector<EventList>& queues, std::vecto
 }
 
 }  // namespace
+
+Result<ChangeEntry> DecodeEvent(const pb::FeedEvent& event, bool includes_attributes) {
+  pb::FeedParts parts;
+  DEED_RETURN_IF_ERROR(ParseMessage(event.parts(), parts));
+  ChangeEntry entry{.operation_id = {CopyBytes<16>(event.operation_id())},
+                    .principal = event.principal(),
+                    .commit_time_ms = event.time_ms()};
+  for (const pb::Part& part : parts.added()) {
+    entry.added.push_back(GetPartInfo(part, includes_attributes));
+  }
+  for (const pb::Part& part : parts.removed()) {
+    entry.removed.push_back({part.name(), FormatVersion(part.version())});
+  }
+  return entry;
+}
 
 std::vector<EventList> TakeWholeTransactions(std::vector<EventList>& queues) {
   std::vector<size_t> sizes;

@@ -9,6 +9,11 @@
 
 namespace deed {
 
+// The memory of the entries of an event and of their JSON, divided by the bytes of that event.
+inline constexpr size_t kDecodedEventBytesFactor = 12;
+
+Result<ChangeEntry> DecodeEvent(const pb::FeedEvent& event, bool includes_attributes);
+
 // Removes and returns the longest prefixes of `queues`, one for each shard, that hold all shares of
 // a transaction or none. They end before a split or a join.
 std::vector<EventList> TakeWholeTransactions(std::vector<EventList>& queues);

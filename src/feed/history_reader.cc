@@ -1,5 +1,6 @@
 #include "feed/history_reader.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/names.h"
@@ -67,31 +68,65 @@ Task<Result<EventList>> HistoryReader::ReadEvents(ShardId shard, pb::ShardPositi
   if (!history.expiry_reason().empty()) {
     co_return MakeFeedExpiredError(shard, history.expiry_reason());
   }
+  DEED_CO_ASSIGN_OR_RETURN(std::vector<pb::FeedEvent> events,
+                           co_await ReadSlots(shard, after.index(), history,
+                                              /*skips_deleted_segments=*/false, deadline));
+  // Only a repair discards the segments of a position.
+  if ((events.empty() ? after : events.back().position()).index() != history.end_index()) {
+    co_return MakeFeedExpiredError(shard, "is followed by a change that no segment holds");
+  }
+  co_return co_await CompleteEvents(std::move(shard), std::move(after), std::move(events),
+                                    deadline);
+}
+
+Task<Result<RetainedEvents>> HistoryReader::ReadRetainedEvents(ShardId shard, uint64_t index,
+                                                               uint64_t max_index,
+                                                               uint32_t segment_count,
+                                                               TimePoint deadline) {
+  pb::HistoryRequest request;
+  request.mutable_after()->set_index(index);
+  request.set_max_segment_count(segment_count);
+  request.set_skips_expired_changes(true);
+  DEED_CO_ASSIGN_OR_RETURN(pb::HistoryReply history,
+                           co_await QueryHistory(shard, std::move(request), deadline));
+  // A repair may have moved the shard back.
+  history.set_end_index(history.end_index() > index ? std::min(history.end_index(), max_index)
+                                                    : max_index);
+  DEED_CO_ASSIGN_OR_RETURN(
+      std::vector<pb::FeedEvent> events,
+      co_await ReadSlots(shard, index, history, /*skips_deleted_segments=*/true, deadline));
+  co_return RetainedEvents{std::move(events), history.end_index()};
+}
+
+Task<Result<std::vector<pb::FeedEvent>>> HistoryReader::ReadSlots(const ShardId& shard,
+                                                                  uint64_t index,
+                                                                  const pb::HistoryReply& history,
+                                                                  bool skips_deleted_segments,
+                                                                  TimePoint deadline) {
   std::vector<std::vector<pb::FeedEvent>> segments(history.slots_size());
-  const auto read = [&](size_t index) -> Task<Status> {
-    DEED_CO_ASSIGN_OR_RETURN(
-        segments[index],
-        co_await ReadSegmentEvents(shard, history.slots(static_cast<int>(index)), deadline));
-    co_return Status();
+  const auto read = [&](size_t slot_index) -> Task<Status> {
+    auto events =
+        co_await ReadSegmentEvents(shard, history.slots(static_cast<int>(slot_index)), deadline);
+    if (events.ok()) {
+      segments[slot_index] = *std::move(events);
+    }
+    co_return skips_deleted_segments&& events.code() == StatusCode::kExpired ? Status()
+                                                                             : events.status();
   };
   DEED_CO_RETURN_IF_ERROR(
       co_await RunInParallel(runtime_, segments.size(), kMaxSegmentsInFlight, read));
   EventBuilder builder(tuning_.max_event_bytes);
-  uint64_t last_index = after.index();
+  uint64_t min_index = index + 1;
   for (std::vector<pb::FeedEvent>& events : segments) {
     for (pb::FeedEvent& event : events) {
-      const uint64_t index = event.position().index();
-      if (index > after.index() && index >= last_index && index <= history.end_index()) {
-        last_index = index;
+      if (event.position().index() >= min_index &&
+          event.position().index() <= history.end_index()) {
+        min_index = event.position().index();
         builder.AddEvent(std::move(event));
       }
     }
   }
-  if (last_index != history.end_index()) {  // Only a repair discards the segments of a position.
-    co_return MakeFeedExpiredError(shard, "is followed by a change that no segment holds");
-  }
-  co_return co_await CompleteEvents(std::move(shard), std::move(after), builder.TakeEvents(),
-                                    deadline);
+  co_return builder.TakeEvents();
 }
 
 Task<Result<std::vector<pb::FeedEvent>>> HistoryReader::ReadSegmentEvents(const ShardId& shard,

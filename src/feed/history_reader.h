@@ -8,6 +8,11 @@
 
 namespace deed {
 
+struct RetainedEvents {
+  std::vector<pb::FeedEvent> events;
+  uint64_t end_index = 0;  // The next call continues after it.
+};
+
 // Reads the events of a shard from its segments (S60). It needs no subscription, and works in every
 // mode and without a leader.
 class HistoryReader {
@@ -25,6 +30,11 @@ class HistoryReader {
   Task<Result<EventList>> ReadEvents(ShardId shard, pb::ShardPosition after,
                                      const pb::HistoryReply& history, TimePoint deadline);
 
+  // Returns the events of the next `segment_count` segments after the version index `index`, up to
+  // `max_index`. It omits those whose retention has ended, and lists no parts of a deferred drop.
+  Task<Result<RetainedEvents>> ReadRetainedEvents(ShardId shard, uint64_t index, uint64_t max_index,
+                                                  uint32_t segment_count, TimePoint deadline);
+
   // Waits until the shard has reached `index`, and returns that position.
   Task<Result<pb::ShardPosition>> WaitForPosition(ShardId shard, uint64_t index,
                                                   TimePoint deadline);
@@ -36,6 +46,11 @@ class HistoryReader {
  private:
   Task<Result<pb::HistoryReply>> QueryHistory(const ShardId& shard, pb::HistoryRequest history,
                                               TimePoint deadline);
+  // Returns the events of the slots of `history` after the version index `index`.
+  Task<Result<std::vector<pb::FeedEvent>>> ReadSlots(const ShardId& shard, uint64_t index,
+                                                     const pb::HistoryReply& history,
+                                                     bool skips_deleted_segments,
+                                                     TimePoint deadline);
   Task<Result<std::vector<pb::FeedEvent>>> ReadSegmentEvents(const ShardId& shard,
                                                              const pb::Slot& slot,
                                                              TimePoint deadline);

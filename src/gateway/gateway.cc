@@ -16,7 +16,7 @@ Result<std::unique_ptr<Gateway>> Gateway::Start(const ServerHost& host,
   std::unique_ptr<Gateway> gateway(new Gateway(host.loop));
   gateway->protocol_options_ = options.protocol;
   const auto start_on_loop = [&] {
-    gateway->backend_ = std::make_unique<PoolBackend>(host.service, options);
+    gateway->backend_ = std::make_unique<PoolBackend>(host.service, host.monitor, options);
     gateway->upload_expirer_.emplace(host.service, options.upload_expiry, options.timeout);
     return HttpServer::StartOnLoop(host.loop, host.clients, options.http,
                                    std::bind_front(&Gateway::HandleExchange, gateway.get()));
@@ -47,8 +47,9 @@ void Gateway::SetCredentials(PolicyPointer access,
 Task<> Gateway::HandleExchange(HttpExchange& exchange) {
   const auto tracked_request = requests_.TrackRequest();
   if (!requests_.IsDraining()) {
-    const TimePoint start_time = loop_.GetTime();
+    const TimePoint start_time = exchange.trace().start_time;
     co_await ServeS3Request(*backend_, protocol_options_, exchange);
+    backend_->RecordExchange(exchange);
     if (const std::string& method = exchange.GetRequest().method;
         method == "GET" || method == "HEAD") {
       loop_.RecordStage<"gateway.read">(loop_.GetTime() - start_time);

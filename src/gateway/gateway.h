@@ -15,15 +15,12 @@
 
 namespace deed {
 
-class Metrics;
 class PoolBackend;
 
 struct GatewayOptions {
   HttpServerOptions http;
   S3ServerOptions protocol;
   PolicyPointer access;
-  // Receives the latencies of PutObject and of resolves. It must outlive the gateway; may be null.
-  Metrics* metrics = nullptr;
   // Bounds each call to the node. It is below the 30 s after which many clients send a retry, so
   // that they learn of an unresolved write from a 503.
   std::chrono::milliseconds timeout = 25s;

@@ -8,7 +8,7 @@
 #include "gateway/object_listing.h"
 #include "gateway/stored_checksums.h"
 #include "gateway/write_markers.h"
-#include "server/metrics.h"
+#include "library/request_monitor.h"
 
 namespace deed {
 
@@ -50,6 +50,14 @@ void PoolBackend::RecordResult(const HttpRequestHead& head, const Status& status
   }
 }
 
+void PoolBackend::RecordExchange(HttpExchange& exchange) {
+  RequestTrace& trace = exchange.trace();
+  if (const ScopePointer scope = options_.access->FindGatewayScope(trace.principal)) {
+    rate_limiter_.RecordTransfer(*scope, trace.transferred_bytes);
+  }
+  monitor_.RecordHttpRequest(trace, exchange.GetRequest());
+}
+
 Task<Status> PoolBackend::AdmitRequest(const S3Request& request) {
   HttpExchange& exchange = request.exchange;
   // In path style, the key of a virtual-host request would select another bucket.
@@ -69,9 +77,23 @@ Task<Status> PoolBackend::AdmitRequest(const S3Request& request) {
     flow.kind = RequestKind::kRead;
   }
   const bool is_write = flow.kind != RequestKind::kRead;
-  const Status status =
-      co_await service_.AdmitRequest(std::move(flow), service_.GetDeadline(options_.timeout),
-                                     [&exchange] { return exchange.HasClientLeft(); });
+  RequestTrace& trace = exchange.trace();
+  trace.kind = is_write ? CallKind::kWrite : CallKind::kRead;
+  trace.namespace_name = request.bucket;
+  const TimePoint deadline = service_.GetDeadline(options_.timeout);
+  Status status;
+  if (const AccessPolicy::GatewayKey* key =
+          options_.access->FindGatewayKey(request.access_key_id)) {
+    trace.principal = key->scope->principal;
+    if (key->scope->HasRateLimit()) {
+      status = co_await rate_limiter_.WaitForTurn(key->scope, deadline, trace);
+    }
+  }
+  if (status.ok()) {
+    const TracedStageTimer<"request.admission"> timer(service_.runtime(), &trace);
+    status = co_await service_.AdmitRequest(std::move(flow), deadline,
+                                            [&exchange] { return exchange.HasClientLeft(); });
+  }
   if (is_write && !status.ok()) {
     GetClient(request).RecordFailedRetry();
   }
@@ -145,9 +167,7 @@ Task<Result<S3ObjectInfo>> PoolBackend::PutObject(const S3Request& request, S3Bo
                              .overwrite = !condition.requires_absence,
                              .attributes = std::move(attributes)});
   const Result<Outcome> outcome = co_await CommitObjectWrite(client, std::move(mutations));
-  if (options_.metrics != nullptr) {
-    options_.metrics->RecordPublish(service_.runtime().GetTime() - request.arrival_time);
-  }
+  monitor_.metrics().RecordPublish(service_.runtime().GetTime() - request.arrival_time);
   DEED_CO_RETURN_IF_ERROR(outcome.status());
   co_return DescribeWrite(request, *outcome);
 }
@@ -173,9 +193,9 @@ Task<Result<S3Object>> PoolBackend::GetObject(const S3Request& request,
   }
   const TimePoint start_time = service_.runtime().GetTime();
   Result<SharedPart> resolved = co_await GetClient(request).Resolve(request.bucket, request.key);
-  if (options_.metrics != nullptr) {
-    options_.metrics->RecordResolve(service_.runtime().GetTime() - start_time);
-  }
+  const Duration resolve_latency = service_.runtime().GetTime() - start_time;
+  monitor_.metrics().RecordResolve(resolve_latency);
+  request.exchange.trace().AddStage("resolve.total", resolve_latency);
   DEED_CO_ASSIGN_OR_RETURN(const SharedPart part, std::move(resolved));
   if (part->files.size() != 1) {
     co_return MakeS3Error(S3ErrorCode::kInvalidRequest,

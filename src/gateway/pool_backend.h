@@ -10,6 +10,7 @@
 #include "gateway/object_mapping.h"
 #include "gateway/object_streams.h"
 #include "gateway/pool_client.h"
+#include "server/credential_limiter.h"
 
 namespace deed {
 
@@ -18,10 +19,16 @@ namespace deed {
 // pool_backend.cc has the buckets and objects, and multipart_backend.cc the multipart uploads.
 class PoolBackend final : public S3Backend {
  public:
-  PoolBackend(NodeService& service, GatewayOptions options)
-      : service_(service), pool_id_(service.GetStatus().pool_id), options_(std::move(options)) {}
+  PoolBackend(NodeService& service, RequestMonitor& monitor, GatewayOptions options)
+      : service_(service),
+        monitor_(monitor),
+        rate_limiter_(service.runtime()),
+        pool_id_(service.GetStatus().pool_id),
+        options_(std::move(options)) {}
 
   void SetAccess(PolicyPointer access) { options_.access = std::move(access); }
+  // Attributes a request whose response has ended.
+  void RecordExchange(HttpExchange& exchange);
 
   std::optional<std::string> FindSecretKey(std::string_view access_key_id) override;
   Status CheckBucket(const std::string& bucket) override { return CheckBucketName(bucket); }
@@ -69,7 +76,8 @@ class PoolBackend final : public S3Backend {
             Invocation::Find(request),
             retries_,
             options_.timeout,
-            request.exchange.GetCaller(HalfClosePolicy::kReject)};
+            request.exchange.GetCaller(HalfClosePolicy::kReject),
+            &request.exchange.trace()};
   }
   EtagCodec GetCodec(const std::string& namespace_name) const { return {pool_id_, namespace_name}; }
 
@@ -84,6 +92,8 @@ class PoolBackend final : public S3Backend {
   Result<S3ObjectInfo> DescribeWrite(const S3Request& request, const Outcome& outcome) const;
 
   NodeService& service_;
+  RequestMonitor& monitor_;
+  CredentialLimiter rate_limiter_;
   const std::string pool_id_;
   GatewayOptions options_;
   LogThrottle denial_warnings_;

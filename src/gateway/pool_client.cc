@@ -7,6 +7,7 @@
 #include "catalog/properties.h"
 #include "deed/limits.h"
 #include "gateway/object_mapping.h"
+#include "runtime/request_trace.h"
 #include "s3_server/s3_error.h"
 
 namespace deed {
@@ -65,12 +66,13 @@ Result<Outcome> PoolClient::RequireFinalOutcome(Result<Outcome> outcome) {
 
 PoolClient::PoolClient(NodeService& service, std::shared_ptr<MemoryAccount> account,
                        std::optional<Invocation> invocation, RetryTable& retries,
-                       std::chrono::milliseconds timeout, Caller* caller)
+                       std::chrono::milliseconds timeout, Caller* caller, RequestTrace* trace)
     : service_(service),
       account_(std::move(account)),
       timeout_(timeout),
       retries_(&retries),
       caller_(caller),
+      trace_(trace),
       invocation_(std::move(invocation)) {
   if (invocation_ && !invocation_->may_collide && invocation_->try_number != 1) {
     invocation_->start_time_ms = retries.RecordTry(*invocation_);
@@ -230,13 +232,16 @@ Task<Result<std::optional<OperationId>>> PoolClient::FindEarlierCommit(
 
 Task<Result<Outcome>> PoolClient::Submit(Transaction transaction) const {
   transaction.timeout = timeout_;
-  DEED_CO_ASSIGN_OR_RETURN(transaction.timeout, co_await service_.WaitForUploads(transaction));
+  DEED_CO_ASSIGN_OR_RETURN(transaction.timeout,
+                           co_await service_.WaitForUploads(transaction, trace_));
   co_return RequireFinalOutcome(co_await CommitForCaller(std::move(transaction)));
 }
 
 // An S3 client cannot wait for an operation or abort it. After a 503, it sends another one.
 Task<Result<Outcome>> PoolClient::CommitForCaller(Transaction transaction) const {
-  return service_.CommitForCaller(std::move(transaction), caller_, UnresolvedPolicy::kAbort);
+  transaction.principal = trace_ == nullptr ? "" : trace_->principal;
+  return service_.CommitForCaller(std::move(transaction), caller_, UnresolvedPolicy::kAbort,
+                                  trace_);
 }
 
 Task<Result<Outcome>> PoolClient::Abort(OperationRequest request) const {

@@ -19,10 +19,11 @@ class PoolClient {
   PoolClient(NodeService& service, std::chrono::milliseconds timeout)
       : service_(service), account_(service.account()), timeout_(timeout) {}
 
-  // For the calls of one request. Its writes end when `caller` leaves, which may be null.
+  // For the calls of one request. Its writes end when `caller` leaves, which may be null. They get
+  // the principal of `trace`, which may be null too.
   PoolClient(NodeService& service, std::shared_ptr<MemoryAccount> account,
              std::optional<Invocation> invocation, RetryTable& retries,
-             std::chrono::milliseconds timeout, Caller* caller);
+             std::chrono::milliseconds timeout, Caller* caller, RequestTrace* trace = nullptr);
 
   Runtime& GetRuntime() const { return service_.runtime(); }
   // Returns true if the request has an invocation id that no other call has.
@@ -94,6 +95,7 @@ class PoolClient {
   std::chrono::milliseconds timeout_;
   RetryTable* retries_ = nullptr;
   Caller* caller_ = nullptr;
+  RequestTrace* trace_ = nullptr;
   std::optional<Invocation> invocation_;
 };
 

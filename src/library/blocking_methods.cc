@@ -42,6 +42,10 @@ Result<NodeStatus> Node::GetStatus() {
   return CallBlocking<NodeStatus>(this, &Node::GetStatusAsync);
 }
 
+Result<std::string> Node::GetMetrics() {
+  return CallBlocking<std::string>(this, &Node::GetMetricsAsync);
+}
+
 Result<std::vector<MemberStatus>> Node::ListMembers(std::chrono::milliseconds timeout) {
   return CallBlocking<std::vector<MemberStatus>>(this, &Node::ListMembersAsync, timeout);
 }

@@ -54,7 +54,12 @@ Status EmbeddedNode::StreamToSink(const PartVersion& version, std::vector<FileIn
       state->stream = service().OpenReadStream(version, ReadPlan(state->files, first_offset),
                                                service().account(), timeout);
     }
-    DEED_CO_ASSIGN_OR_RETURN(ReadResult result, co_await state->stream->ReadNext());
+    const auto count_bytes = [](const ReadResult& batch) {
+      return CountContentBytes(batch.contents);
+    };
+    DEED_CO_ASSIGN_OR_RETURN(
+        ReadResult result, co_await monitor().MeasureRead("ReadStream", version.namespace_name,
+                                                          state->stream->ReadNext(), count_bytes));
     // The bytes are now the caller's memory, so a sink may wait for other calls of this node.
     result.memory.SetSize(0);
     co_return StreamStep{std::move(result), state->stream->IsDone() ? nullptr : std::move(state)};

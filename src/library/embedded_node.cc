@@ -112,6 +112,8 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadlin
                      EncoderOptions::ForPool(opened.settings), GetCacheOptions(options)});
   node.clients =
       std::make_unique<ClientRegistry>(*loop_, node.service->account()->budget, node.pool.cpu_load);
+  node.monitor =
+      std::make_unique<RequestMonitor>(*loop_, node.core->GetRequestStatistics(), options);
   DEED_CO_RETURN_IF_ERROR(co_await node.core->Start(deadline + opened.probe_transfer_time));
   if (!options.cache_directory.empty()) {
     // The program may change its working directory.
@@ -153,8 +155,27 @@ std::unique_ptr<PartWriter> EmbeddedNode::CreatePartWriter(std::chrono::millisec
 
 void EmbeddedNode::CommitAsync(Transaction transaction, Callback<Outcome> callback) {
   calls_->StartCall(std::move(callback), [this, transaction = std::move(transaction)]() mutable {
-    return CommitAndRecordDelimiter(std::move(transaction));
+    return RunCommit(std::move(transaction));
   });
+}
+
+Task<Result<Outcome>> EmbeddedNode::RunCommit(Transaction transaction) {
+  RequestTrace trace;
+  trace.kind = CallKind::kWrite;
+  trace.principal = transaction.principal;
+  trace.start_time = loop_->GetTime();
+  Result<Outcome> outcome = co_await service().Commit(std::move(transaction), &trace);
+  trace.transferred_bytes = trace.upload_bytes;
+  trace.is_failed = outcome.ok() && outcome->kind == OutcomeKind::kUnresolved;
+  if (outcome.ok()) {
+    trace.operation_id = outcome->operation_id;
+    RecordDelimiter(*outcome);
+  }
+  monitor().RecordLibraryCall(trace, "Commit");
+  if (outcome.ok() && trace.upload_bytes > 0) {
+    monitor().metrics().RecordPublish(trace.response_time - trace.start_time);
+  }
+  co_return outcome;
 }
 
 void EmbeddedNode::WaitForOperationAsync(OperationRequest request, Callback<Outcome> callback) {
@@ -170,8 +191,8 @@ void EmbeddedNode::AbortOperationAsync(OperationRequest request, Callback<Outcom
 }
 
 void EmbeddedNode::ResolveAsync(PartRequest request, Callback<Part> callback) {
-  calls_->StartCall(std::move(callback), [this, request = std::move(request)]() mutable {
-    return service().Resolve(std::move(request));
+  calls_->StartCall(std::move(callback), [this, request = std::move(request)] {
+    return monitor().MeasureResolve("Resolve", request.namespace_name, service().Resolve(request));
   });
 }
 
@@ -181,8 +202,9 @@ void EmbeddedNode::ListPartsAsync(std::string namespace_name, ListOptions option
                     [this, namespace_name = std::move(namespace_name), options = std::move(options),
                      deadline = GetDeadlineAfter(timeout)]() -> Task<Result<PartPage>> {
                       MemoryReservation memory(service().account());
-                      co_return co_await service().ListParts(namespace_name, options, memory,
-                                                             deadline);
+                      co_return co_await monitor().MeasureRead(
+                          "ListParts", namespace_name,
+                          service().ListParts(namespace_name, options, memory, deadline));
                     });
 }
 
@@ -190,7 +212,10 @@ void EmbeddedNode::ResolvePartsAsync(ResolveRequest request, Callback<ResolvedPa
   calls_->StartCall(std::move(callback),
                     [this, request = std::move(request)]() mutable -> Task<Result<ResolvedParts>> {
                       MemoryReservation memory(service().account());
-                      co_return co_await service().ResolveParts(std::move(request), memory);
+                      std::string namespace_name = request.namespace_name;
+                      co_return co_await monitor().MeasureResolve(
+                          "ResolveParts", std::move(namespace_name),
+                          service().ResolveParts(std::move(request), memory));
                     });
 }
 
@@ -223,6 +248,12 @@ void EmbeddedNode::GetCollectorStatusAsync(std::chrono::milliseconds timeout,
                                            Callback<CollectorStatus> callback) {
   calls_->StartCall(std::move(callback), [this, deadline = GetDeadlineAfter(timeout)] {
     return service().GetCollectorStatus(deadline);
+  });
+}
+
+void EmbeddedNode::GetMetricsAsync(Callback<std::string> callback) {
+  calls_->StartCall(std::move(callback), [this]() -> Task<Result<std::string>> {
+    co_return co_await monitor().metrics().Scrape(service(), /*gauges=*/std::nullopt);
   });
 }
 

@@ -12,6 +12,7 @@
 #include "base/errors.h"
 #include "deed/node.h"
 #include "library/call_runner.h"
+#include "library/request_monitor.h"
 #include "library/server_host.h"
 #include "library/zonal_clients.h"
 #include "node/node_core.h"
@@ -37,6 +38,7 @@ struct LibraryComponents {
   std::unique_ptr<NodeCore> core;
   std::unique_ptr<NodeService> service;
   std::unique_ptr<ClientRegistry> clients;
+  std::unique_ptr<RequestMonitor> monitor;
 };
 
 class EmbeddedNode final : public Node {
@@ -87,6 +89,7 @@ class EmbeddedNode final : public Node {
   Status StreamFiles(const Part& part, const std::vector<std::string>& paths,
                      const FilePieceSink& sink, std::chrono::milliseconds timeout) override;
   void GetStatusAsync(Callback<NodeStatus> callback) override;
+  void GetMetricsAsync(Callback<std::string> callback) override;
   void ListMembersAsync(std::chrono::milliseconds timeout,
                         Callback<std::vector<MemberStatus>> callback) override;
   void GetCollectorStatusAsync(std::chrono::milliseconds timeout,
@@ -104,11 +107,13 @@ class EmbeddedNode final : public Node {
     return loop_->RunBlocking([&] { return create_task(*components_); });
   }
 
-  ServerHost GetServerHost() { return {*loop_, service(), *components_->clients}; }
+  ServerHost GetServerHost() { return {*loop_, service(), *components_->clients, monitor()}; }
 
  private:
-  Task<Result<Outcome>> CommitAndRecordDelimiter(Transaction transaction);
+  Task<Result<Outcome>> RunCommit(Transaction transaction);
+  void RecordDelimiter(const Outcome& outcome);
   NodeService& service() { return *components_->service; }
+  RequestMonitor& monitor() { return *components_->monitor; }
   bool IsInherited() const { return calls_->handle()->IsInherited(); }
 
   Task<Status> OpenComponents(NodeOptions options, TimePoint deadline);

@@ -56,6 +56,8 @@ Status CheckOptions(const NodeOptions& options) {
                                    uint64_t{16} << 10, kMaxBufferLimitBytes));
   DEED_RETURN_IF_ERROR(CheckOption("max_shard_count", options.max_shard_count, 1, kMaxShardCount));
   DEED_RETURN_IF_ERROR(CheckDuration("join_delay", options.join_delay, kMaxPeriod));
+  DEED_RETURN_IF_ERROR(
+      CheckDuration("slow_request_threshold", options.slow_request_threshold, kMaxPeriod));
   DEED_RETURN_IF_ERROR(CheckDuration("open_timeout", options.open_timeout, milliseconds::max()));
   DEED_RETURN_IF_ERROR(CheckDuration("collector.interval", options.collector.interval, kMaxPeriod));
   DEED_RETURN_IF_ERROR(

@@ -21,14 +21,12 @@ std::string EmbeddedNode::FindShardKeyDelimiter(std::string_view namespace_name)
   return entry == shard_key_delimiters_.end() ? "" : entry->second;
 }
 
-Task<Result<Outcome>> EmbeddedNode::CommitAndRecordDelimiter(Transaction transaction) {
-  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await service().Commit(std::move(transaction)));
+void EmbeddedNode::RecordDelimiter(const Outcome& outcome) {
   if (const std::lock_guard lock(delimiter_mutex_); !outcome.shard_key_delimiter.empty()) {
     shard_key_delimiters_[outcome.home_namespace] = outcome.shard_key_delimiter;
   } else if (outcome.kind == OutcomeKind::kCommitted) {
     shard_key_delimiters_.erase(outcome.home_namespace);
   }
-  co_return outcome;
 }
 
 Result<VersionedProperties> Node::GetProperties(std::string namespace_name,

@@ -26,11 +26,14 @@ PartContents GroupContents(std::vector<std::string> contents,
 void EmbeddedNode::ReadAsync(const Part& part, std::vector<FileRange> ranges,
                              std::chrono::milliseconds timeout,
                              Callback<std::vector<std::string>> callback) {
-  calls_->StartCall(std::move(callback),
-                    [this, version = PartVersion::Of(part), ranges = std::move(ranges),
-                     deadline = GetDeadlineAfter(timeout)]() mutable {
-                      return service().Read(std::move(version), std::move(ranges), deadline);
-                    });
+  calls_->StartCall(std::move(callback), [this, version = PartVersion::Of(part),
+                                          ranges = std::move(ranges),
+                                          deadline = GetDeadlineAfter(timeout)]() mutable {
+    std::string namespace_name = version.namespace_name;
+    return monitor().MeasureRead("Read", std::move(namespace_name),
+                                 service().Read(std::move(version), std::move(ranges), deadline),
+                                 CountContentBytes);
+  });
 }
 
 Result<std::vector<std::string>> EmbeddedNode::Read(const Part& part, std::vector<FileRange> ranges,
@@ -64,9 +67,12 @@ void EmbeddedNode::ReadPartsAsync(const std::vector<PartRanges>& parts,
        deadline = GetDeadlineAfter(timeout)]() mutable -> Task<Result<PartContents>> {
         DEED_CO_RETURN_IF_ERROR(status);
         MemoryReservation memory(service().account());
+        std::string namespace_name = versions.empty() ? "" : versions.front().part.namespace_name;
         DEED_CO_ASSIGN_OR_RETURN(
             std::vector<std::string> contents,
-            co_await service().ReadParts(std::move(versions), memory, deadline));
+            co_await monitor().MeasureRead(
+                "ReadParts", std::move(namespace_name),
+                service().ReadParts(std::move(versions), memory, deadline), CountContentBytes));
         co_return GroupContents(std::move(contents), range_counts);
       });
 }

@@ -11,6 +11,7 @@
 #include "deed/status.h"
 #include "net/http_message.h"
 #include "runtime/event_loop.h"
+#include "runtime/request_trace.h"
 #include "runtime/task.h"
 
 struct ssl_ctx_st;
@@ -74,6 +75,12 @@ class HttpExchange {
 
   // Waits until the client closes the connection or `deadline` passes.
   virtual Task<> WaitForDisconnect(TimePoint deadline) = 0;
+
+  // The exchange sets its times, its bytes and `is_failed`, and the handler the other fields.
+  RequestTrace& trace() { return trace_; }
+
+ private:
+  RequestTrace trace_;
 };
 
 // Paths of PEM files.

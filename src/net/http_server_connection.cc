@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 
+#include <algorithm>
 #include <boost/beast/http/status.hpp>
 #include <limits>
 
@@ -56,7 +57,8 @@ class ServerExchange final : public HttpExchange {
       // Also for an empty body: otherwise botocore misparses the connection's next response.
       is_continue_pending_ =
           !reader_.IsHttp10() && absl::EqualsIgnoreCase(ToAbslView(expectation), "100-continue");
-      SetRequestStartTime(loop_.GetTime());
+      trace().start_time = loop_.GetTime();
+      SetRequestStartTime(trace().start_time);
       co_await handler(*this);
       SetRequestStartTime(kNoDeadline);
     } else {
@@ -82,7 +84,10 @@ class ServerExchange final : public HttpExchange {
     if (std::exchange(is_continue_pending_, false) && !is_response_started_) {
       DEED_CO_RETURN_IF_ERROR(co_await Write(Cord("HTTP/1.1 100 Continue\r\n\r\n")));
     }
+    const TimePoint start_time = loop_.GetTime();
     Result<Cord> piece = co_await reader_.ReadBodyPiece(max_bytes);
+    trace().AddCallerStage("request.body", loop_.GetTime() - start_time);
+    trace().transferred_bytes += piece.ok() ? piece->size() : 0;
     if (!piece.ok() && piece.code() != StatusCode::kUnavailable) {
       malformed_error_ = piece.status();
     }
@@ -97,11 +102,14 @@ class ServerExchange final : public HttpExchange {
     }
     DEED_CO_ASSIGN_OR_RETURN(std::string head, FormatHead(response, content_length));
     is_response_started_ = true;
+    trace().response_time = loop_.GetTime();
+    trace().is_failed = response.status >= 500;
     is_body_omitted_ = GetRequest().method == "HEAD" || !HasBody(response.status);
     Cord bytes(std::move(head));
     bytes.RemovePrefix(caller_ ? caller_->probe_bytes() : 0);
     if (!is_body_omitted_) {
       unsent_bytes_ = content_length - response.body.size();
+      trace().transferred_bytes += response.body.size();
       bytes.Append(std::move(response.body));
     }
     co_return co_await Write(std::move(bytes));
@@ -113,6 +121,7 @@ class ServerExchange final : public HttpExchange {
                                    const std::function<void(size_t)>& on_stall) override {
     return WriteBodyBytes(std::move(bytes), [this, on_stall](size_t discarded_bytes) {
       unsent_bytes_ += discarded_bytes;
+      trace().transferred_bytes -= std::min<uint64_t>(discarded_bytes, trace().transferred_bytes);
       on_stall(discarded_bytes);
     });
   }
@@ -127,6 +136,7 @@ class ServerExchange final : public HttpExchange {
                           bytes.size(), unsent_bytes_);
     }
     unsent_bytes_ -= bytes.size();
+    trace().transferred_bytes += bytes.size();
     co_return co_await Write(std::move(bytes), std::move(on_stall));
   }
 

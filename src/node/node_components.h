@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "feed/audit_log_reader.h"
 #include "feed/batch_resolver.h"
 #include "feed/change_reader.h"
 #include "feed/follower_lister.h"
@@ -11,6 +12,7 @@
 #include "log/members.h"
 #include "node/collector_host.h"
 #include "node/node_tuning.h"
+#include "peer/request_statistics.h"
 #include "placement/fleet.h"
 #include "routing/clock_monitor.h"
 #include "routing/cut_publisher.h"
@@ -80,6 +82,7 @@ struct NodeComponents {
                                      witnesses};
   LeaderDirectory& directory = placement_service.directory;
   Fleet fleet{pool, settings, identity, peers};
+  RequestStatistics request_statistics{runtime};
 
   WokenShards woken_shards{runtime, options.buffer_limit_bytes,
                            tuning.unload.idle_timeout.value_or(options.collector.retention)};
@@ -106,9 +109,9 @@ struct NodeComponents {
   ClaimWitness claim_witness{runtime, peers, placement_service.members};
   Executor executor{runtime,  own_log,   retention, placement,    preparer,
                     outcomes, admission, resharder, claim_witness};
-  PeerService peer_service{pool,     identity, tuning.peer, placement,         pending_operations,
-                           verifier, own_log,  epochs,      placement_service, executor,
-                           admission};
+  PeerService peer_service{
+      pool,    identity, tuning.peer,       placement, pending_operations, verifier,
+      own_log, epochs,   placement_service, executor,  admission,          request_statistics};
   OperationSender sender{pool,     own_log,    epochs,    holds,  peers,      directory,
                          executor, references, admission, router, shard_maps, woken_shards};
   Submitter submitter{pool,      settings, identity,   epochs,         holds,
@@ -119,6 +122,7 @@ struct NodeComponents {
   StreamTable streams{
       {runtime, identity, tuning.feed, placement, own_log, peers, directory, history}};
   ChangeReader change_reader{runtime, settings.pool_id(), tuning.feed, lister, history, streams};
+  AuditLogReader audit_log{runtime, settings.pool_id(), tuning.feed, revisions, history};
   // A read-only node has the replicas of its NamespaceReader instead.
   const size_t follower_limit_bytes =
       options.mode == NodeMode::kReadOnly

@@ -247,6 +247,12 @@ Task<Result<std::vector<MemberStatus>>> NodeCore::ListMembers(TimePoint deadline
   co_return co_await RunUntilClosed(components_->fleet.DescribeMembers(deadline));
 }
 
+Task<Result<pb::RequestReport>> NodeCore::SumRequestReports(TimePoint deadline) {
+  co_return co_await RunUntilClosed(components_->fleet.SumRequestReports(deadline));
+}
+
+RequestStatistics& NodeCore::GetRequestStatistics() { return components_->request_statistics; }
+
 Task<> NodeCore::Close(TimePoint deadline) {
   components_->collector = nullptr;
   components_->placement.StartLeaving();
@@ -278,9 +284,17 @@ Task<Status> NodeCore::AdmitRequest(FlowKey key, TimePoint deadline,
 }
 
 Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller,
-                                       const pb::DropFence* drop_fence) {
+                                       const pb::DropFence* drop_fence, RequestTrace* trace) {
   DEED_CO_ASSIGN_OR_RETURN(EncodedTransaction encoded, EncodeTransaction(transaction.mutations));
   encoded.caller = caller;
+  encoded.trace = trace;
+  if (!transaction.principal.empty()) {
+    DEED_CO_RETURN_IF_ERROR(ValidateName("principal", transaction.principal, kMaxPrincipalBytes));
+    encoded.operation.set_principal(std::move(transaction.principal));
+  }
+  if (trace != nullptr && trace->namespace_name.empty()) {
+    trace->namespace_name = encoded.home;
+  }
   if (drop_fence != nullptr) {
     *encoded.operation.mutable_drop_fence() = *drop_fence;
   }
@@ -426,8 +440,10 @@ Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptio
 
 Task<Result<ChangePage>> NodeCore::ReadChanges(ChangeRequest request, MemoryReservation* memory) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
+  const TimePoint deadline = GetDeadline(request.timeout);
   co_return co_await RunUntilClosed(
-      components_->change_reader.ReadChanges(request, GetDeadline(request.timeout), memory));
+      request.reads_log ? components_->audit_log.ReadLog(request, deadline, memory)
+                        : components_->change_reader.ReadChanges(request, deadline, memory));
 }
 
 Task<Result<NamespacePage>> NodeCore::ListNamespaces(ListOptions options, TimePoint deadline) {

@@ -24,7 +24,10 @@ struct NodeComponents;
 struct ShardDrops;
 namespace pb {
 class DropFence;
-}
+class RequestReport;
+}  // namespace pb
+class RequestStatistics;
+class RequestTrace;
 
 // A node on injected interfaces and one thread. The methods are those of deed::Node. Destroying it
 // without Close is a crash. Its Tasks and Holds must be destroyed before it.
@@ -52,9 +55,11 @@ class NodeCore {
   Task<Status> AdmitRequest(FlowKey key, TimePoint deadline, std::function<bool()> has_caller_left);
 
   // If `caller` is set, the operation is sent only while it waits (S92).
-  // If it violates `drop_fence`, it is refused without a `mutation_index` (S101).
+  // If it violates `drop_fence`, it is refused without a `mutation_index` (S101). `trace` may be
+  // null.
   Task<Result<Outcome>> Commit(Transaction transaction, Caller* caller = nullptr,
-                               const pb::DropFence* drop_fence = nullptr);
+                               const pb::DropFence* drop_fence = nullptr,
+                               RequestTrace* trace = nullptr);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   // The same, for a caller that certainly names the home. It searches no other namespace.
@@ -88,6 +93,9 @@ class NodeCore {
   Task<Result<bool>> HasReference(PartRequest request);
 
   Task<Result<std::vector<MemberStatus>>> ListMembers(TimePoint deadline);
+  // See Fleet::SumRequestReports.
+  Task<Result<pb::RequestReport>> SumRequestReports(TimePoint deadline);
+  RequestStatistics& GetRequestStatistics();
 
   // Runs one more collector actor, besides the background actor of kServer mode.
   Task<Result<CollectorRunReport>> RunCollector(CollectorRunOptions options, TimePoint deadline);

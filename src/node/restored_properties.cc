@@ -42,8 +42,10 @@ Task<Status> RestoreProperties(NodeCore& node, RestoreRequest request, std::stri
   }
   const SetProperties set{request.to_namespace,
                           restored.value_or(VersionedProperties()).properties};
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
-                           co_await node.Commit({.mutations = {set}, .timeout = request.timeout}));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const Outcome outcome,
+      co_await node.Commit(
+          {.mutations = {set}, .timeout = request.timeout, .principal = request.principal}));
   if (outcome.kind == OutcomeKind::kCommitted || outcome.reason == Reason::kAlreadyExists) {
     co_return Status();
   }

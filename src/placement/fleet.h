@@ -6,6 +6,7 @@
 
 #include "deed/member_status.h"
 #include "format/control.pb.h"
+#include "format/statistics.pb.h"
 #include "peer/peer_client.h"
 
 namespace deed {
@@ -17,9 +18,13 @@ class Fleet {
       : pool_(pool), settings_(settings), identity_(identity), peers_(peers) {}
 
   Task<Result<std::vector<MemberStatus>>> DescribeMembers(TimePoint deadline);
+  // Returns the sum of the reports of the members with an open log. Those that do not answer within
+  // half of the remaining time are named in the result.
+  Task<Result<pb::RequestReport>> SumRequestReports(TimePoint deadline);
 
  private:
-  Task<Result<MemberReport>> RequestReport(const pb::Member& member, TimePoint deadline);
+  Task<Result<pb::Reply>> AskMember(const pb::Member& member, PeerRequest request,
+                                    TimePoint deadline);
   Task<Status> DescribeMember(const pb::Member& member, MemberStatus& status, TimePoint deadline);
 
   PoolAccess& pool_;

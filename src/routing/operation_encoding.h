@@ -10,6 +10,7 @@
 namespace deed {
 
 class Caller;
+class RequestTrace;
 
 struct EncodedTransaction {
   // Has its mutations and their digest, but no contents, id or owner.
@@ -18,6 +19,7 @@ struct EncodedTransaction {
   // By mutation index; null where there is none or it was lost.
   std::vector<Upload> uploads;
   Caller* caller = nullptr;  // See PeerRequest::caller.
+  RequestTrace* trace = nullptr;
 };
 
 // Fails if the mutations are malformed or exceed a limit.

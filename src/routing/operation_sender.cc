@@ -160,7 +160,7 @@ Task<Result<pb::Reply>> OperationSender::CallLeader(Submission& submission, Time
     const bool is_local = own_log_.Find(home) != nullptr;
     route = is_local ? std::nullopt : directory_.FindRoute(home);
     if (!is_local && !route) {
-      const StageTimer<"operation.find_leader"> timer(runtime_);
+      const TracedStageTimer<"operation.find_leader"> timer(runtime_, submission.trace);
       DEED_CO_RETURN_IF_ERROR(co_await WaitForSpaceIfUnloaded(
           runtime_, woken_shards_, directory_.bindings(), home, deadline));
       DEED_CO_RETURN_IF_ERROR(
@@ -185,16 +185,21 @@ Task<Result<pb::Reply>> OperationSender::CallLeader(Submission& submission, Time
   }
   ++submission.try_count;
   if (!route) {
+    const TracedStageTimer<"operation.execute"> timer(runtime_, submission.trace);
     const auto serve = [&]() -> Task<Result<pb::Reply>> {
       co_return co_await executor_.Serve(submission.request, deadline);
     };
     co_return co_await router_.ServeLocally(submission.request, std::ref(serve), deadline);
   }
   runtime_.Count<"node.operations_forwarded">();
-  const StageTimer<"operation.forward"> timer(runtime_);
+  const TracedStageTimer<"operation.forward"> timer(runtime_, submission.trace);
   Result<pb::Reply> reply = co_await router_.Forward(*route, submission.request, deadline);
   if (!reply.ok() || reply->code() != pb::Reply::OK) {
     submission.leader_store_error = peers_.GetStoreError(route->address);
+  }
+  if (reply.ok() && submission.trace != nullptr) {
+    submission.trace->AddStage("operation.execute",
+                               std::chrono::microseconds(reply->service_time_us()));
   }
   co_return reply;
 }
@@ -234,7 +239,7 @@ void OperationSender::ReleasePayload(const Submission& submission) {
 // Replaces the payload by its location in the pack of `upload`. Changes nothing if that fails.
 Task<Status> OperationSender::PackPayload(Submission& submission,
                                           Task<Result<PackWriter::Location>> upload) {
-  const StageTimer<"operation.pack"> timer(runtime_);
+  const TracedStageTimer<"operation.pack"> timer(runtime_, submission.trace);
   Cord& payload = submission.request.payload;
   DEED_CO_ASSIGN_OR_RETURN(const PackWriter::Location location, co_await upload);
   runtime_.Count<"node.payloads_packed">();

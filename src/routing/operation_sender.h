@@ -9,6 +9,7 @@
 #include "routing/executor.h"
 #include "routing/pack_writer.h"
 #include "routing/router.h"
+#include "runtime/request_trace.h"
 
 namespace deed {
 
@@ -28,6 +29,7 @@ struct Submission {
   int try_count = 0;
   std::string leader_store_error;
   Status content_error;  // Why the store cannot hold the content.
+  RequestTrace* trace = nullptr;
 };
 
 // Delivers operations, aborts and claims to the leader of the shard that their request names.

@@ -7,6 +7,7 @@
 #include "catalog/queries.h"
 #include "format/envelope.h"
 #include "format/wire.h"
+#include "peer/request_statistics.h"
 #include "routing/operation_validation.h"
 
 namespace deed {
@@ -25,7 +26,8 @@ PeerService::PeerService(PoolAccess& pool, const NodeIdentity& identity, const P
                          const PlacementPolicy& placement,
                          const PendingOperations& pending_operations, PeerVerifier& verifier,
                          OwnLog& own_log, EpochTracker& epochs, PlacementService& placement_service,
-                         Executor& executor, AdmissionController& admission)
+                         Executor& executor, AdmissionController& admission,
+                         RequestStatistics& statistics)
     : runtime_(pool.runtime),
       guard_(*pool.guard),
       store_controller_(*pool.controller),
@@ -39,7 +41,8 @@ PeerService::PeerService(PoolAccess& pool, const NodeIdentity& identity, const P
       epochs_(epochs),
       placement_service_(placement_service),
       executor_(executor),
-      admission_(admission) {}
+      admission_(admission),
+      statistics_(statistics) {}
 
 Task<Cord> PeerService::ServePeer(Cord bytes) {
   const TimePoint arrival_time = runtime_.GetTime();
@@ -100,6 +103,11 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
   if (name.empty() && (request->message.describe_node() ||
                        request->message.body_case() == pb::Request::BODY_NOT_SET)) {
     co_return request->message.describe_node() ? DescribeNode() : MakeReply(pb::Reply::OK);
+  }
+  if (name.empty() && request->message.describe_requests()) {
+    pb::Reply reply = DescribeNode();
+    reply.set_request_report(statistics_.CreateReport().SerializeAsString());
+    co_return reply;
   }
   const pb::Process& caller = request->message.caller();
   if (const Status status = verifier_.CheckVersion(caller); !status.ok()) {

@@ -8,6 +8,8 @@
 
 namespace deed {
 
+class RequestStatistics;
+
 class StoreController;
 
 // Decodes and validates the requests of other nodes, and passes them to the Executor.
@@ -17,7 +19,7 @@ class PeerService {
               const PlacementPolicy& placement, const PendingOperations& pending_operations,
               PeerVerifier& verifier, OwnLog& own_log, EpochTracker& epochs,
               PlacementService& placement_service, Executor& executor,
-              AdmissionController& admission);
+              AdmissionController& admission, RequestStatistics& statistics);
 
   // The handler of the PeerTransport.
   Task<Cord> ServePeer(Cord bytes);
@@ -49,6 +51,7 @@ class PeerService {
   PlacementService& placement_service_;
   Executor& executor_;
   AdmissionController& admission_;
+  RequestStatistics& statistics_;
   FollowHandler follow_handler_;
 };
 

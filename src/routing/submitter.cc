@@ -73,6 +73,7 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
     operation.set_principal("node:" + identity_.server_id);
   }
   request.caller = transaction.caller;
+  call.submission.trace = transaction.trace;
   call.SetId(may_replace_id ? AlignIdWithOperation(id, call.home, operation,
                                                    GetShardKeyDelimiter(maps_.Get(call.home)))
                             : id);
@@ -119,7 +120,7 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
 Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
                                       TimePoint deadline) {
   pb::Operation& operation = *submission.request.message.mutable_execute();
-  const StageTimer<"operation.upload"> timer(runtime_);
+  const TracedStageTimer<"operation.upload"> timer(runtime_, submission.trace);
   // One upload can be named many times, so stop copying once Submit is certain to reject the size.
   size_t manifest_bytes = 0;
   for (int index = 0; index < operation.mutations_size() && manifest_bytes <= kMaxOperationBytes;
@@ -131,6 +132,9 @@ Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<
     DEED_CO_ASSIGN_OR_RETURN(const StagedContent* staged,
                              co_await uploads[index]->WaitForContent(deadline));
     AttachContent(*staged, *operation.mutable_mutations(index), submission.request.payload);
+    if (submission.trace != nullptr) {
+      submission.trace->upload_bytes += staged->content.size();
+    }
     manifest_bytes += operation.mutations(index).content().ByteSizeLong();
     for (const std::unique_ptr<Hold>& hold : staged->holds) {
       submission.holds.push_back(hold.get());

@@ -15,7 +15,7 @@ namespace {
 struct MutationChecker {
   Status operator()(const Put& put) const { return CheckWrite(put.namespace_name); }
   Status operator()(const Remove& remove) const { return CheckWrite(remove.namespace_name); }
-  Status operator()(const Drop& drop) const { return CheckWrite(drop.namespace_name); }
+  Status operator()(const Drop& drop) const { return CheckDrop(drop); }
   // It locks the part, and its namespace may keep the receipt.
   Status operator()(const Require& require) const { return CheckWrite(require.namespace_name); }
   Status operator()(const Rename& rename) const { return CheckBoth(Permission::kWrite, rename); }
@@ -26,9 +26,7 @@ struct MutationChecker {
   Status operator()(const RequireProperties& require) const {
     return CheckWrite(require.namespace_name);
   }
-  Status operator()(const DeleteNamespace& deletion) const {
-    return CheckWrite(deletion.namespace_name);
-  }
+  Status operator()(const DeleteNamespace& deletion) const { return CheckDrop(deletion); }
   Status operator()(const RenameNamespace& rename) const {
     return CheckBoth(Permission::kWrite, rename);
   }
@@ -37,6 +35,11 @@ struct MutationChecker {
   }
 
   Status CheckWrite(const std::string& name) const { return scope.Check(Permission::kWrite, name); }
+
+  Status CheckDrop(const auto& drop) const {
+    return drop.is_permanent ? scope.CheckErasure(drop.namespace_name)
+                             : CheckWrite(drop.namespace_name);
+  }
 
   Status CheckBoth(Permission source_permission, const auto& mutation) const {
     DEED_RETURN_IF_ERROR(scope.Check(source_permission, mutation.namespace_name));

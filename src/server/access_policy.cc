@@ -11,7 +11,9 @@
 namespace deed {
 namespace {
 
+constexpr std::string_view kGatewayPrincipalPrefix = "s3-key:";
 constexpr size_t kMaxSecretBytes = 4096;
+constexpr size_t kMaxCredentialNameBytes = 500;  // With its prefix, it is a valid principal.
 
 // The prefix "b/" must not expose the unfinished uploads of bucket "b".
 std::string_view GetOwningNamespace(std::string_view name) {
@@ -52,6 +54,13 @@ Status AccessScope::Check(Permission permission, std::string_view namespace_name
                                                 : "namespace " + QuoteText(namespace_name)));
 }
 
+Status AccessScope::CheckErasure(std::string_view namespace_name) const {
+  DEED_RETURN_IF_ERROR(Check(Permission::kWrite, namespace_name));
+  return may_erase ? Status()
+                   : MakeViolation(*this,
+                                   "permanent drops, which need `erase = true` in the access file");
+}
+
 Status AccessScope::CheckMonitoring() const {
   return may_monitor || Permits(Permission::kRead, "") ? Status()
                                                        : MakeViolation(*this, "monitoring");
@@ -76,6 +85,8 @@ std::vector<NamespacePattern> AccessScope::GetReadablePatterns(std::string_view 
 
 Status AccessPolicy::AddToken(std::string_view token, AccessScope scope) {
   DEED_RETURN_IF_ERROR(ValidateSecret("the secret of token " + QuoteText(scope.name), token));
+  DEED_RETURN_IF_ERROR(ValidateName("the name of a token", scope.name, kMaxCredentialNameBytes));
+  scope.principal = "token:" + scope.name;
   return AddTokenDigest(ComputeSha256(token),
                         std::make_shared<const AccessScope>(std::move(scope)));
 }
@@ -109,6 +120,8 @@ Status AccessPolicy::AddGatewayKey(std::string secret, AccessScope scope) {
                      "access key id {} must be printable ASCII without spaces, '/' and ','",
                      QuoteText(id));
   }
+  DEED_RETURN_IF_ERROR(ValidateName("an access key id", id, kMaxCredentialNameBytes));
+  scope.principal = std::string(kGatewayPrincipalPrefix) + id;
   GatewayKey key{std::move(secret), std::make_shared<const AccessScope>(std::move(scope))};
   if (!gateway_keys_.emplace(id, std::move(key)).second) {
     return MakeError(StatusCode::kInvalidArgument, "access key id {} is defined twice",
@@ -125,6 +138,13 @@ ScopePointer AccessPolicy::FindToken(std::string_view token) const {
 const AccessPolicy::GatewayKey* AccessPolicy::FindGatewayKey(std::string_view access_key_id) const {
   const auto entry = gateway_keys_.find(access_key_id);
   return entry == gateway_keys_.end() ? nullptr : &entry->second;
+}
+
+ScopePointer AccessPolicy::FindGatewayScope(std::string_view principal) const {
+  const GatewayKey* key = principal.starts_with(kGatewayPrincipalPrefix)
+                              ? FindGatewayKey(principal.substr(kGatewayPrincipalPrefix.size()))
+                              : nullptr;
+  return key == nullptr ? nullptr : key->scope;
 }
 
 Status ValidateSecret(std::string_view field, std::string_view secret) {

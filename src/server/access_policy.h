@@ -1,6 +1,7 @@
 // Who may call the HTTP API and the gateway, and on which namespaces. See docs/access.md.
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <memory>
 #include <string>
@@ -33,23 +34,32 @@ struct NamespacePattern {
 // What one token or gateway key permits. The empty prefix matches every namespace.
 struct AccessScope {
   static AccessScope CreateUnrestricted(std::string name) {
-    return {std::move(name), {}, {NamespacePattern()}};
+    return {.name = std::move(name), .write_patterns = {NamespacePattern()}, .may_erase = true};
   }
 
   // Permission to write includes reading. An empty `namespace_name` stands for all namespaces.
   bool Permits(Permission permission, std::string_view namespace_name) const;
   // The same with an error that has a ScopeViolation.
   Status Check(Permission permission, std::string_view namespace_name) const;
+  // For a drop that cannot be undone.
+  Status CheckErasure(std::string_view namespace_name) const;
   // For the reports on a node or the pool, which name any namespace.
   Status CheckMonitoring() const;
 
   // Returns the sorted, disjoint patterns of the readable namespaces that start with `prefix`.
   std::vector<NamespacePattern> GetReadablePatterns(std::string_view prefix) const;
 
+  bool HasRateLimit() const { return max_requests_per_second > 0 || max_bytes_per_second > 0; }
+
   std::string name;  // For messages; not a secret.
   std::vector<NamespacePattern> read_patterns = {};
   std::vector<NamespacePattern> write_patterns = {};
   bool may_monitor = false;
+  bool may_erase = false;  // In the namespaces that it may write.
+  // On each node. Zero is no limit.
+  uint64_t max_requests_per_second = 0;
+  uint64_t max_bytes_per_second = 0;
+  std::string principal = {};  // Of its transactions. An AccessPolicy sets it.
 };
 
 using ScopePointer = std::shared_ptr<const AccessScope>;
@@ -73,6 +83,8 @@ class AccessPolicy {
   // reveals nothing about them.
   ScopePointer FindToken(std::string_view token) const;
   const GatewayKey* FindGatewayKey(std::string_view access_key_id) const;
+
+  ScopePointer FindGatewayScope(std::string_view principal) const;
 
   bool requires_token() const { return requires_token_; }
   const auto& gateway_keys() const { return gateway_keys_; }

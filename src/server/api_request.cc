@@ -69,8 +69,10 @@ Task<Status> ApiRequest::WaitForInterruption() const {
 }
 
 void ApiRequest::RecordResolveLatency() const {
-  context.metrics.RecordResolve(GetElapsedTime());
-  GetLoop().RecordStage<"resolve.total">(GetElapsedTime());
+  const Duration latency = GetElapsedTime();
+  context.monitor.metrics().RecordResolve(latency);
+  GetLoop().RecordStage<"resolve.total">(latency);
+  exchange.trace().AddStage("resolve.total", latency);
 }
 
 Task<Status> ApiRequest::Respond(HttpResponse response) {

@@ -12,15 +12,16 @@
 #include <string_view>
 
 #include "base/errors.h"
+#include "library/request_monitor.h"
 #include "library/server_host.h"
 #include "net/http_server.h"
 #include "net/url.h"
 #include "runtime/combinators.h"
 #include "runtime/offload.h"
 #include "server/access_policy.h"
+#include "server/credential_limiter.h"
 #include "server/json.h"
 #include "server/json_encoding.h"
-#include "server/metrics.h"
 #include "server/request_tracker.h"
 #include "server/upload_registry.h"
 #include "server/view_json.h"
@@ -33,13 +34,16 @@ struct ApiContext {
   ApiContext(const ServerHost& host, const UploadLimits& upload_limits)
       : service(host.service),
         clients(host.clients),
+        monitor(host.monitor),
+        rate_limiter(host.loop),
         uploads(host.loop, upload_limits,
                 std::bind_front(&NodeService::IsUploadCommitted, &service)) {}
 
   NodeService& service;
   ClientRegistry& clients;
+  RequestMonitor& monitor;
+  CredentialLimiter rate_limiter;
   UploadRegistry uploads;
-  Metrics metrics;
   PolicyPointer access;
   std::optional<uint64_t> certificate_expiry_time_ms;  // Unset without TLS.
   RequestTracker requests;
@@ -59,6 +63,9 @@ struct ApiRequest {
   EventLoop& GetLoop() const { return exchange.GetLoop(); }
   Duration GetElapsedTime() const { return GetLoop().GetTime() - start_time; }
   TimePoint GetDeadline() const { return context.service.GetDeadline(timeout); }
+  void SubtractFromTimeout(Duration wait) {
+    timeout -= std::min(timeout, std::chrono::floor<std::chrono::milliseconds>(wait));
+  }
 
   // Returns what the request's token permits by the newest reload. A handler uses it after it has
   // waited for the client, who could otherwise delay a body until after a revocation.

@@ -53,8 +53,6 @@ ApiServer::~ApiServer() {
   });
 }
 
-Metrics& ApiServer::GetMetrics() { return context_->metrics; }
-
 void ApiServer::SetCredentials(PolicyPointer access,
                                const std::optional<ServerCertificate>& certificate) {
   loop_.Invoke([&] {
@@ -75,13 +73,18 @@ bool ApiServer::Drain(std::chrono::milliseconds timeout) {
 Task<> ApiServer::HandleExchange(HttpExchange& exchange) {
   const auto tracked_request = context_->requests.TrackRequest();
   ApiRequest request{
-      .context = *context_, .exchange = exchange, .start_time = exchange.GetLoop().GetTime()};
+      .context = *context_, .exchange = exchange, .start_time = exchange.trace().start_time};
   const Status status = co_await AdmitRequest(request);
   if (!status.ok() && !request.is_response_started) {
     // A failure to send means that the client has disconnected.
     std::ignore = co_await (status.GetDetail<ScopeViolation>() != nullptr
                                 ? DenyRequest(request, status, 403)
                                 : request.RespondWithError(status, GetHttpStatus(status.code())));
+  }
+  if (RequestTrace& trace = exchange.trace(); trace.kind) {
+    trace.operation_id = request.operation_id;
+    context_->rate_limiter.RecordTransfer(*request.scope, trace.transferred_bytes);
+    context_->monitor.RecordHttpRequest(trace, exchange.GetRequest());
   }
 }
 

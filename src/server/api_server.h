@@ -12,7 +12,6 @@
 
 namespace deed {
 
-class Metrics;
 struct ApiContext;
 struct ApiRequest;
 
@@ -37,9 +36,6 @@ class ApiServer {
   // Returns HOST:PORT with the bound port.
   const std::string& GetAddress() const { return http_server_->GetAddress(); }
   std::string GetUrl() const { return http_server_->GetUrl(); }
-
-  // Lives as long as the server.
-  Metrics& GetMetrics();
 
   // Applies `access` to new requests, and `certificate`, if it is set, to new connections.
   void SetCredentials(PolicyPointer access, const std::optional<ServerCertificate>& certificate);

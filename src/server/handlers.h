@@ -33,10 +33,12 @@ Task<Status> HandleRestore(ApiRequest& request);
 Task<Status> HandleListParts(ApiRequest& request);
 Task<Status> HandleResolveParts(ApiRequest& request);
 Task<Status> HandleReadChanges(ApiRequest& request);
+Task<Status> HandleReadLog(ApiRequest& request);
 Task<Status> HandleGetProperties(ApiRequest& request);
 Task<Status> HandleListNamespaces(ApiRequest& request);
 Task<Status> HandleStatus(ApiRequest& request);
 Task<Status> HandleFleet(ApiRequest& request);
+Task<Status> HandleTop(ApiRequest& request);
 Task<Status> HandleHealth(ApiRequest& request);
 Task<Status> HandleMetrics(ApiRequest& request);
 

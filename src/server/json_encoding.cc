@@ -115,6 +115,9 @@ std::string FormatResult(const Outcome& outcome) {
     json.AddString("reason", GetReasonName(outcome.reason));
     json.AddString("message", outcome.message);
   }
+  if (!outcome.principal.empty()) {
+    json.AddString("principal", outcome.principal);
+  }
   if (outcome.mutation_index) {
     json.AddInteger("mutation_index", *outcome.mutation_index);
   }
@@ -194,8 +197,16 @@ Json EncodeResult(const ChangePage& page) {
   Json json = {{"revision", page.revision}, {"changes", Json::array()}};
   for (const ChangeEntry& change : page.changes) {
     Json entry = {{"operation_id", change.operation_id.ToString()},
+                  {"principal", change.principal},
+                  {"commit_time_ms", change.commit_time_ms},
                   {"added", Json::array()},
                   {"removed", Json::array()}};
+    if (change.are_parts_omitted) {
+      entry["parts_omitted"] = true;
+    }
+    if (change.dropped_prefix) {
+      entry["dropped_prefix"] = *change.dropped_prefix;
+    }
     for (const PartInfo& info : change.added) {
       entry["added"].push_back(EncodePartInfo(info));
     }

@@ -28,16 +28,19 @@ Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutation
   const bool has_put = std::ranges::any_of(
       mutations, [](const Mutation& mutation) { return std::holds_alternative<Put>(mutation); });
   Transaction transaction{std::move(mutations), operation_id, request.timeout};
+  transaction.principal = request.scope->principal;
+  RequestTrace* trace = &request.exchange.trace();
   DEED_CO_ASSIGN_OR_RETURN(transaction.timeout,
-                           co_await request.context.service.WaitForUploads(transaction));
+                           co_await request.context.service.WaitForUploads(transaction, trace));
   DEED_CO_RETURN_IF_ERROR(CheckMutations(*request.GetCurrentScope(), transaction.mutations));
   // A client that has left can still retry, wait or abort if the id is its own.
   Caller* caller = operation_id ? nullptr : request.exchange.GetCaller(HalfClosePolicy::kProbe);
   Result<Outcome> outcome = co_await request.context.service.CommitForCaller(
-      std::move(transaction), caller, UnresolvedPolicy::kKeep);
+      std::move(transaction), caller, UnresolvedPolicy::kKeep, trace);
   if (has_put && outcome.ok()) {
-    request.context.metrics.RecordPublish(request.GetElapsedTime());
-    request.GetLoop().RecordStage<"publish.total">(request.GetElapsedTime());
+    const Duration latency = request.GetElapsedTime();
+    request.context.monitor.metrics().RecordPublish(latency);
+    request.GetLoop().RecordStage<"publish.total">(latency);
   }
   co_return outcome;
 }

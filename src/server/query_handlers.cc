@@ -1,16 +1,13 @@
-#include <algorithm>
 #include <utility>
 
 #include "deed/limits.h"
 #include "server/handlers.h"
 #include "server/scoped_listing.h"
 #include "server/stage_encoding.h"
+#include "server/top_encoding.h"
 
 namespace deed {
 namespace {
-
-// A scrape must succeed during an outage of the store too.
-constexpr std::chrono::milliseconds kScrapeStoreTimeout = 2s;
 
 Result<ListOptions> ParseListOptions(const ApiRequest& request) {
   ListOptions options{.prefix = request.FindParameter("prefix").value_or(""),
@@ -79,6 +76,15 @@ Task<Status> HandleFleet(ApiRequest& request) {
   co_return co_await request.RespondWithReport(FormatJson(std::exchange(fleet, {})));
 }
 
+Task<Status> HandleTop(ApiRequest& request) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      pb::RequestReport report,
+      co_await request.context.service.SumRequestReports(request.GetDeadline()));
+  auto encode = [report = std::move(report)] { return FormatJson(EncodeResult(report)); };
+  std::string text = co_await RunOnWorker(request.GetLoop(), std::move(encode));
+  co_return co_await request.RespondWithReport(std::move(text));
+}
+
 Task<Status> HandleHealth(ApiRequest& request) {
   if (request.context.is_unready) {
     co_return MakeError(StatusCode::kUnavailable, "the node is shutting down");
@@ -103,16 +109,14 @@ Task<Status> HandleHealth(ApiRequest& request) {
 
 Task<Status> HandleMetrics(ApiRequest& request) {
   ApiContext& context = request.context;
-  const Result<CollectorStatus> collector = co_await context.service.GetCollectorStatus(
-      context.service.GetDeadline(std::min(request.timeout, kScrapeStoreTimeout)));
-  const NodeStatus status = context.service.GetStatus();
   const ServerGauges gauges{.active_request_count = context.requests.GetActiveCount(),
                             .staged_upload_count = context.uploads.GetCount(),
                             .body_bytes = context.clients.GetReservedBytes(),
                             .certificate_expiry_time_ms = context.certificate_expiry_time_ms};
-  co_return co_await request.RespondWithReport(
-      context.metrics.Format(status, gauges, collector, request.GetLoop().stages()),
-      "text/plain; version=0.0.4; charset=utf-8");
+  std::string text =
+      co_await context.monitor.metrics().Scrape(context.service, gauges, request.timeout);
+  co_return co_await request.RespondWithReport(std::move(text),
+                                               "text/plain; version=0.0.4; charset=utf-8");
 }
 
 }  // namespace deed

@@ -41,6 +41,7 @@ struct Route {
   // The body of a mutation may name other namespaces than the path, so such a route is closed to
   // limited scopes unless it states otherwise.
   Access access = is_read ? Access::kRead : inputs.has_body ? Access::kWriteAll : Access::kWrite;
+  bool is_wait = false;  // See CallKind::kWait.
 };
 
 Names InNamespace(const Names& suffix) {
@@ -108,7 +109,7 @@ std::vector<Route> CreateRoutes() {
        .handler = HandleRestore,
        .inputs = {.has_body = true},
        .access = Access::kRead},
-      {"GET", operation, HandleWaitForOperation},
+      {.method = "GET", .pattern = operation, .handler = HandleWaitForOperation, .is_wait = true},
       {"DELETE", operation, HandleAbortOperation},
       {"GET",
        part,
@@ -139,10 +140,12 @@ std::vector<Route> CreateRoutes() {
        .handler = HandleResolveParts,
        .inputs = {.parameters = {"revision", "min_revision"}, .has_body = true},
        .is_read = true},
-      {"GET",
-       InNamespace({"changes"}),
-       HandleReadChanges,
-       {.parameters = {"after", "include_attributes"}}},
+      {.method = "GET",
+       .pattern = InNamespace({"changes"}),
+       .handler = HandleReadChanges,
+       .inputs = {.parameters = {"after", "include_attributes"}},
+       .is_wait = true},
+      {"GET", InNamespace({"log"}), HandleReadLog, {.parameters = {"after", "include_attributes"}}},
       {.method = "GET",
        .pattern = {"v1", "namespaces"},
        .handler = HandleListNamespaces,
@@ -156,6 +159,7 @@ std::vector<Route> CreateRoutes() {
        .pattern = {"v1", "fleet"},
        .handler = HandleFleet,
        .access = Access::kMonitor},
+      {.method = "GET", .pattern = {"v1", "top"}, .handler = HandleTop, .access = Access::kMonitor},
       {.method = "GET",
        .pattern = {"healthz"},
        .handler = HandleHealth,
@@ -222,14 +226,35 @@ Status CheckAccess(const Route& route, const ApiRequest& request) {
              : Status();
 }
 
+// Reports on the node are not attributed, so that a scrape shows no tenant.
+void StartTrace(const Route& route, ApiRequest& request) {
+  if (route.access != Access::kMonitor && route.handler != HandleHealth) {
+    RequestTrace& trace = request.exchange.trace();
+    trace.kind = route.is_wait   ? CallKind::kWait
+                 : route.is_read ? CallKind::kRead
+                                 : CallKind::kWrite;
+    trace.namespace_name = request.namespace_name;
+    trace.principal = request.scope->principal;
+  }
+}
+
 Status BindArguments(const Route& route, ApiRequest& request) {
   DEED_RETURN_IF_ERROR(BindPath(route, request));
   DEED_RETURN_IF_ERROR(CheckAccess(route, request));
+  StartTrace(route, request);
   DEED_ASSIGN_OR_RETURN(
       const uint64_t timeout_ms,
       request.GetIntegerParameter("timeout_ms", kDefaultTimeout.count(), 0, kMaxTimeoutMs));
   request.timeout = std::chrono::milliseconds(timeout_ms);
   return route.has_operation_id ? BindOperationId(request) : Status();
+}
+
+Task<Status> WaitForRateLimit(ApiRequest& request) {
+  const TimePoint start_time = request.GetLoop().GetTime();
+  const Status status = co_await request.context.rate_limiter.WaitForTurn(
+      request.scope, start_time + request.timeout, request.exchange.trace());
+  request.SubtractFromTimeout(request.GetLoop().GetTime() - start_time);
+  co_return status;
 }
 
 // Reports on the node never wait, so that they show an overload.
@@ -243,13 +268,12 @@ Task<Status> AdmitRequest(const Route& route, ApiRequest& request) {
       co_return Status();
     }
   }
-  const StageTimer<"request.admission"> timer(request.GetLoop());
+  const TracedStageTimer<"request.admission"> timer(request.GetLoop(), &request.exchange.trace());
   const TimePoint start_time = request.GetLoop().GetTime();
   const Status status = co_await request.context.service.AdmitRequest(
       std::move(flow), start_time + request.timeout,
       [&] { return request.exchange.HasClientLeft(); });
-  request.timeout -= std::min(request.timeout, std::chrono::floor<std::chrono::milliseconds>(
-                                                   request.GetLoop().GetTime() - start_time));
+  request.SubtractFromTimeout(request.GetLoop().GetTime() - start_time);
   co_return status;
 }
 
@@ -285,6 +309,9 @@ Task<Status> RouteRequest(ApiRequest& request) {
       }
       DEED_CO_RETURN_IF_ERROR(co_await CheckInputs(route.inputs, request.target, request.exchange));
       DEED_CO_RETURN_IF_ERROR(BindArguments(route, request));
+      if (request.scope->HasRateLimit() && request.exchange.trace().kind) {
+        DEED_CO_RETURN_IF_ERROR(co_await WaitForRateLimit(request));
+      }
       DEED_CO_RETURN_IF_ERROR(co_await AdmitRequest(route, request));
       co_return co_await Race(request.GetLoop(), route.handler(request),
                               WaitForDeparture(route, request));

@@ -87,6 +87,7 @@ Task<Status> HandleRestore(ApiRequest& request) {
     DEED_CO_RETURN_IF_ERROR(scope->Check(Permission::kWrite, restore.to_namespace));
   }
   restore.timeout = request.timeout;
+  restore.principal = request.scope->principal;
   if (const std::optional<std::string_view> key = request.FindHeader("Idempotency-Key")) {
     const Result<OperationId> id = OperationId::Parse(UnquoteEtag(*key));
     if (!id.ok()) {

@@ -11,11 +11,13 @@
 #include "data/disk_cache.h"
 #include "data/part_locations.h"
 #include "deed/limits.h"
+#include "format/statistics.pb.h"
 #include "gc/control.h"
 #include "node/node_core.h"
 #include "runtime/caller.h"
 #include "runtime/combinators.h"
 #include "runtime/local_cache_disk.h"
+#include "runtime/request_trace.h"
 #include "runtime/timeout.h"
 
 namespace deed {
@@ -109,27 +111,33 @@ Task<Status> NodeService::AdmitRequest(FlowKey key, TimePoint deadline,
 }
 
 // After a stall, the commit only has to report its unresolved outcome.
-Task<Result<std::chrono::milliseconds>> NodeService::WaitForUploads(
-    const Transaction& transaction) {
+Task<Result<std::chrono::milliseconds>> NodeService::WaitForUploads(const Transaction& transaction,
+                                                                    RequestTrace* trace) {
   DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
+  const TimePoint start_time = runtime().GetTime();
   const bool has_ended =
       co_await WaitWhileUploading(transaction, ClampTimeout(transaction.timeout));
+  if (trace != nullptr) {
+    trace->AddStage("operation.upload", runtime().GetTime() - start_time);
+  }
   co_return has_ended ? transaction.timeout : std::min(transaction.timeout, 1ms);
 }
 
-Task<Result<Outcome>> NodeService::Commit(Transaction transaction) {
+Task<Result<Outcome>> NodeService::Commit(Transaction transaction, RequestTrace* trace) {
   DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
-  co_return co_await core_.Commit(std::move(transaction));
+  co_return co_await core_.Commit(std::move(transaction), /*caller=*/nullptr,
+                                  /*drop_fence=*/nullptr, trace);
 }
 
 Task<Result<Outcome>> NodeService::CommitForCaller(Transaction transaction, Caller* caller,
-                                                   UnresolvedPolicy policy) {
+                                                   UnresolvedPolicy policy, RequestTrace* trace) {
   if (caller == nullptr) {
-    co_return co_await Commit(std::move(transaction));
+    co_return co_await Commit(std::move(transaction), trace);
   }
   DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
-  Result<Outcome> outcome = co_await Race(runtime(), core_.Commit(std::move(transaction), caller),
-                                          FailAtDeparture(*caller));
+  Result<Outcome> outcome = co_await Race(
+      runtime(), core_.Commit(std::move(transaction), caller, /*drop_fence=*/nullptr, trace),
+      FailAtDeparture(*caller));
   const std::optional<SentOperation> sent = caller->TakeSentOperation();
   // The abort of a reused id would refuse the other operation.
   if (!sent || outcome.code() == StatusCode::kOperationIdReused ||
@@ -351,6 +359,10 @@ NodeStatus NodeService::GetStatus() const {
 
 Task<Result<std::vector<MemberStatus>>> NodeService::ListMembers(TimePoint deadline) {
   return core_.ListMembers(deadline);
+}
+
+Task<Result<pb::RequestReport>> NodeService::SumRequestReports(TimePoint deadline) {
+  return core_.SumRequestReports(deadline);
 }
 
 Task<Result<CollectorStatus>> NodeService::GetCollectorStatus(TimePoint deadline) {

@@ -23,6 +23,10 @@ namespace deed {
 
 class Caller;
 class DiskCache;
+class RequestTrace;
+namespace pb {
+class RequestReport;
+}
 
 // What happens to an operation whose caller receives kUnresolved.
 enum class UnresolvedPolicy : uint8_t {
@@ -74,13 +78,14 @@ class NodeService {
   // For a caller that cannot keep the uploads of `transaction` for another try. Waits for them
   // while they make progress within `transaction.timeout`, and returns the timeout that remains for
   // Commit.
-  Task<Result<std::chrono::milliseconds>> WaitForUploads(const Transaction& transaction);
-  Task<Result<Outcome>> Commit(Transaction transaction);
+  Task<Result<std::chrono::milliseconds>> WaitForUploads(const Transaction& transaction,
+                                                         RequestTrace* trace = nullptr);
+  Task<Result<Outcome>> Commit(Transaction transaction, RequestTrace* trace = nullptr);
   // S92. Sends the operation only while `caller` waits, and fails with kUnavailable when it leaves.
   // The operation is then aborted in the background, so a retry needs another id. `caller` may be
   // null.
   Task<Result<Outcome>> CommitForCaller(Transaction transaction, Caller* caller,
-                                        UnresolvedPolicy policy);
+                                        UnresolvedPolicy policy, RequestTrace* trace = nullptr);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   Task<Result<Outcome>> AbortInHome(OperationRequest request);
@@ -138,6 +143,7 @@ class NodeService {
   // Returns the least time for which the revision of a listing stays valid.
   std::chrono::milliseconds GetCollectorRetention() const;
   Task<Result<std::vector<MemberStatus>>> ListMembers(TimePoint deadline);
+  Task<Result<pb::RequestReport>> SumRequestReports(TimePoint deadline);
   Task<Result<CollectorStatus>> GetCollectorStatus(TimePoint deadline);
 
  private:

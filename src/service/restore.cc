@@ -206,7 +206,8 @@ class Restorer {
     DEED_CO_RETURN_IF_ERROR(co_await RestoreProperties(core_, request_, report_.revision));
     DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
                              co_await core_.Commit({.mutations = record_.CreateRegistration(),
-                                                    .timeout = request_.timeout}));
+                                                    .timeout = request_.timeout,
+                                                    .principal = request_.principal}));
     if (outcome.kind != OutcomeKind::kCommitted) {
       co_return Status(StatusCode::kUnavailable, outcome.message);
     }
@@ -422,7 +423,8 @@ class Restorer {
   Task<Status> CommitParts(std::span<const PartInfo> processed, bool is_last,
                            std::span<AbsentPart> parts, size_t count) {
     Transaction transaction{.mutations = record_.CreateMutations(processed, is_last),
-                            .timeout = request_.timeout};
+                            .timeout = request_.timeout,
+                            .principal = request_.principal};
     const size_t first_index = transaction.mutations.size();
     for (const AbsentPart& part : parts.first(count)) {
       transaction.mutations.push_back(copier_.CreateMutation(part));

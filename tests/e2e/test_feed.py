@@ -33,10 +33,14 @@ def test_http_returns_one_entry_for_each_transaction(cluster, namespace):
         page = waiting.result().expect(200).json
     listing = writer.request("GET", format_path(namespace, "parts")).json
     removed = [{"name": "a", "version": version}]
-    assert page == {
-        "revision": listing["revision"],
-        "changes": [{"operation_id": operation_id, "added": listing["parts"], "removed": removed}],
+    change = {
+        "operation_id": operation_id,
+        "principal": f"node:{writer.server_id}",
+        "commit_time_ms": listing["parts"][0]["commit_time_ms"],
+        "added": listing["parts"],
+        "removed": removed,
     }
+    assert page == {"revision": listing["revision"], "changes": [change]}
 
 
 def test_http_rejects_invalid_revisions(cluster, namespace):

@@ -183,6 +183,8 @@ def test_each_operation_returns_its_described_response(cluster, namespace):
         "listNamespaces",
         "getStatus",
         "getFleet",
+        "getTop",
+        "readLog",
         "getHealth",
         "getMetrics",
     ):

@@ -81,7 +81,8 @@ def test_rolling_restart_fails_no_request_of_a_client_without_retries(start_clus
 
 
 def test_rolling_restart_under_the_benchmark_fences_no_leader(start_cluster):
-    cluster = start_cluster(4, "--in-memory", "--latency", "s3")
+    # On a loaded machine, a request that meets a handover may take over a second.
+    cluster = start_cluster(4, "--in-memory", "--latency", "s3", "--slow-request-threshold", "0")
     with ThreadPoolExecutor() as executor:
         bench = executor.submit(
             cluster.run_deed, "bench", "--rate", 100, "--duration", 15, "--json"

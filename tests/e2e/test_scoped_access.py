@@ -183,7 +183,7 @@ def test_namespaces_are_listed_in_full_pages(pool, limit):
 
 
 def test_reports_need_the_monitor_permission(pool):
-    for path in ["/metrics", "/v1/status", "/v1/fleet"]:
+    for path in ["/metrics", "/v1/status", "/v1/fleet", "/v1/top"]:
         get_client(pool, "writer").request("GET", path).expect(403)
         get_client(pool, "monitor").request("GET", path).expect(200)
     assert get_client(pool, "monitor").request("GET", "/v1/namespaces").json["namespaces"] == []
@@ -253,6 +253,9 @@ def test_gateway_requests_are_measured_and_rejections_logged(start_cluster):
         ('[tokens.a]\nsecret = "hunter2"\nwrites = []', "line 3: expected secret"),
         ('[tokens.a]\nsecret = "hunter2"\nread = "db"', "line 3: expected an array"),
         ('[tokens.a]\nsecret = "hunter2"\nread = ["db*"]', "line 3: a prefix is"),
+        ('[tokens.a]\nsecret = "hunter2"\nerase = "yes"', "line 3: erase must be true or false"),
+        ('[tokens.a]\nsecret = "hunter2"\nbytes-per-second = 0', "must be a positive integer"),
+        ("[tokens.a]\nsecret = 2", "line 2: secret must be a string"),
         ("[tokens.a]\nread = []", 'the secret of token "a"'),
         ('[tokens.a]\nsecret = "hunter2"\n[tokens.b]\nsecret = "hunter2"', "must differ"),
     ],

@@ -309,3 +309,13 @@ def test_token_and_tls(start_cluster, tmp_path):
 def test_invalid_options(urls, options):
     with pytest.raises(ValueError, match="must"):
         create_client(*urls, **options)
+
+
+def test_outcomes_and_changes_name_their_principal(client, namespace):
+    client.publish(namespace, "first", {"f": b"1"})
+    revision = client.open_view(namespace).revision
+    outcome = expect_committed(client.publish(namespace, "part", {"f": b"1"}))
+    (change,) = client.read_changes(namespace, revision).changes
+    assert outcome.principal.startswith("node:")
+    assert change.principal == outcome.principal
+    assert change.commit_time_ms == change.added[0].commit_time_ms

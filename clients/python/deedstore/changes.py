@@ -1,6 +1,6 @@
 """The change feed of a namespace."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from ._connection import Request, Response, format_path
@@ -22,6 +22,9 @@ class Change:
     operation_id: str
     added: tuple[PartInfo, ...]
     removed: tuple[RemovedPart, ...]
+    principal: str = field(default="", compare=False)
+    """Who has committed it, such as `token:ingest`."""
+    commit_time_ms: int = field(default=0, compare=False)
 
 
 @dataclass(frozen=True)
@@ -41,6 +44,8 @@ def request_changes(
             entry["operation_id"],
             tuple(decode_part_info(namespace, part, include_attributes) for part in entry["added"]),
             tuple(RemovedPart(part["name"], part["version"]) for part in entry["removed"]),
+            entry.get("principal", ""),
+            entry.get("commit_time_ms", 0),
         )
 
     def read_page(response: Response) -> ChangePage:

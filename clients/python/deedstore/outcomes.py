@@ -47,6 +47,8 @@ class Committed(_Outcome):
     """A read of the home namespace with this `min_revision` sees the commit."""
     shard_key_delimiter: str = field(default="", compare=False)
     """That of the home, if the node knows it to be split."""
+    principal: str = field(default="", compare=False)
+    """Who has sent the try that decided the outcome, such as `token:ingest`."""
 
 
 @dataclass(frozen=True)
@@ -57,6 +59,7 @@ class Refused(_Outcome):
     message: str
     mutation_index: int | None = None
     evidence: Evidence | None = None
+    principal: str = field(default="", compare=False)
 
 
 @dataclass(frozen=True)
@@ -88,8 +91,9 @@ def decode_outcome(body: dict[str, Any], operation_id: str, home_namespace: str)
             evidence,
             body.get("revision") or None,
             body.get("shard_key_delimiter", ""),
+            body.get("principal", ""),
         )
     fields = (operation_id, home_namespace, body["reason"], body["message"])
     if body["outcome"] == "refused":
-        return Refused(*fields, body.get("mutation_index"), evidence)
+        return Refused(*fields, body.get("mutation_index"), evidence, body.get("principal", ""))
     return Unresolved(*fields, body.get("horizon_ms"))

@@ -1,4 +1,4 @@
-#include "server/metrics.h"
+#include "library/metrics.h"
 
 #include <absl/strings/ascii.h>
 #include <prometheus/metric_family.h>
@@ -6,17 +6,23 @@
 
 #include <algorithm>
 #include <functional>
+#include <limits>
 #include <map>
+#include <numeric>
 #include <utility>
 #include <vector>
 
-#include "server/stage_encoding.h"
+#include "peer/request_statistics.h"
+#include "service/node_service.h"
 
 namespace deed {
 namespace {
 
 using prometheus::MetricFamily;
 using prometheus::MetricType;
+
+// A scrape must succeed during an outage of the store too.
+constexpr std::chrono::milliseconds kScrapeStoreTimeout = 2s;
 
 std::vector<double> GetLatencyBoundsSeconds() {
   return {0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1, 2.5, 5, 10, 30};
@@ -153,10 +159,83 @@ void AppendCollectorGauges(const CollectorStatus& status, std::vector<MetricFami
        MakeGauge("deed_pool_physical_bytes", "Stored payload bytes", status.physical_bytes)});
 }
 
+prometheus::ClientMetric::Histogram ConvertHistogram(const StageHistogram& histogram) {
+  const std::vector<uint64_t>& counts = histogram.bucket_counts;
+  prometheus::ClientMetric::Histogram result{
+      .sample_count = std::reduce(counts.begin(), counts.end()),
+      .sample_sum = histogram.sum.count()};
+  uint64_t cumulative_count = 0;
+  size_t index = 0;
+  for (uint64_t bound_us = StageHistogram::kMinBoundUs; bound_us <= StageHistogram::kMaxBoundUs;
+       bound_us *= 2) {
+    for (; index < counts.size() && StageHistogram::GetUpperBoundUs(index) <= bound_us; ++index) {
+      cumulative_count += counts[index];
+    }
+    result.bucket.push_back({cumulative_count, static_cast<double>(bound_us) / 1e6});
+  }
+  result.bucket.push_back({result.sample_count, std::numeric_limits<double>::infinity()});
+  return result;
+}
+
+// Has only the bounds that are powers of two, which limits the number of series.
+prometheus::MetricFamily MakeStageFamily(const StageHistograms& stages) {
+  prometheus::MetricFamily family{"deed_stage_duration_seconds",
+                                  "Time in one stage of a publish or a resolve",
+                                  prometheus::MetricType::Histogram,
+                                  {}};
+  for (const auto& [name, histogram] : stages.GetAll()) {
+    family.metric.push_back({.label = {{"stage", name}}, .histogram = ConvertHistogram(histogram)});
+  }
+  return family;
+}
+
+// `dimension` is "namespace" or "principal".
+void AppendRequestCounters(std::string_view dimension, const RequestTable& table,
+                           std::vector<MetricFamily>& families) {
+  constexpr auto kKindNames = std::to_array({"read", "write", "wait"});  // By CallKind.
+  const std::string label_name = fmt::format("deed_{}", dimension);
+  const auto append = [&](const char* suffix, const char* help,
+                          double (pb::RequestCounts::*get_value)() const) {
+    MetricFamily family{
+        fmt::format("{}_{}_total", label_name, suffix), help, MetricType::Counter, {}};
+    for (const auto& [name, group] : table.groups()) {
+      for (int kind_index = 0; kind_index < group.kinds_size(); ++kind_index) {
+        if (const pb::RequestCounts& counts = group.kinds(kind_index); counts.request_count() > 0) {
+          family.metric.push_back(
+              {.label = {{label_name, name}, {"kind", kKindNames.at(kind_index)}},
+               .counter = {(counts.*get_value)()}});
+        }
+      }
+    }
+    families.push_back(std::move(family));
+  };
+  append("requests", "Requests of this node's callers", &pb::RequestCounts::request_count);
+  append("failed_requests", "Those that got no answer or a server error",
+         &pb::RequestCounts::failure_count);
+  append("request_bytes", "Their transferred bytes", &pb::RequestCounts::byte_count);
+  append("request_seconds", "The sum of their latencies", &pb::RequestCounts::latency_sum_s);
+}
+
+void AppendServerGauges(const ServerGauges& gauges, std::vector<MetricFamily>& families) {
+  families.insert(
+      families.end(),
+      {MakeGauge("deed_http_active_requests", "Running requests", gauges.active_request_count),
+       MakeGauge("deed_http_staged_uploads", "Uncommitted uploads", gauges.staged_upload_count),
+       MakeGauge("deed_http_body_bytes", "Memory reserved for transfers with clients",
+                 gauges.body_bytes)});
+  if (gauges.certificate_expiry_time_ms) {
+    families.push_back(MakeSecondsGauge("deed_certificate_expiry_timestamp_seconds",
+                                        "End of the validity of the node's TLS certificate",
+                                        *gauges.certificate_expiry_time_ms));
+  }
+}
+
 }  // namespace
 
-Metrics::Metrics()
-    : publish_seconds_(GetLatencyBoundsSeconds()), resolve_seconds_(GetLatencyBoundsSeconds()) {}
+Metrics::Metrics(RequestStatistics& statistics)
+    : statistics_(statistics),
+      publish_seconds_(GetLatencyBoundsSeconds()),
+      resolve_seconds_(GetLatencyBoundsSeconds()) {}
 
 void Metrics::RecordPublish(Duration latency) {
   publish_seconds_.Observe(std::chrono::duration<double>(latency).count());
@@ -166,7 +245,14 @@ void Metrics::RecordResolve(Duration latency) {
   resolve_seconds_.Observe(std::chrono::duration<double>(latency).count());
 }
 
-std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges,
+Task<std::string> Metrics::Scrape(NodeService& service, std::optional<ServerGauges> gauges,
+                                  std::chrono::milliseconds timeout) {
+  const Result<CollectorStatus> collector = co_await service.GetCollectorStatus(
+      service.GetDeadline(std::min(timeout, kScrapeStoreTimeout)));
+  co_return Format(service.GetStatus(), gauges, collector, service.runtime().stages());
+}
+
+std::string Metrics::Format(const NodeStatus& status, const std::optional<ServerGauges>& gauges,
                             const Result<CollectorStatus>& collector,
                             const StageHistograms& stages) const {
   std::vector<MetricFamily> families = {
@@ -199,10 +285,6 @@ std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges
                 collector.ok() ? 1 : 0),
       MakeGauge("deed_buffered_bytes", "Memory reserved by all requests", status.buffered_bytes),
       MakeGauge("deed_cached_bytes", "Memory of the block cache", status.cached_bytes),
-      MakeGauge("deed_http_active_requests", "Running requests", gauges.active_request_count),
-      MakeGauge("deed_http_staged_uploads", "Uncommitted uploads", gauges.staged_upload_count),
-      MakeGauge("deed_http_body_bytes", "Memory reserved for transfers with clients",
-                gauges.body_bytes),
       {"deed_publish_duration_seconds",
        "Time from the head of a publish or of a transaction with a put to its outcome",
        MetricType::Histogram,
@@ -213,11 +295,12 @@ std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges
        {resolve_seconds_.Collect()}},
   };
   families[0].metric[0].label = {{"server_id", status.server_id}, {"pool_id", status.pool_id}};
-  if (gauges.certificate_expiry_time_ms) {
-    families.push_back(MakeSecondsGauge("deed_certificate_expiry_timestamp_seconds",
-                                        "End of the validity of the node's TLS certificate",
-                                        *gauges.certificate_expiry_time_ms));
+  if (gauges) {
+    AppendServerGauges(*gauges, families);
   }
+  const RequestStatistics::Totals totals = statistics_.GetTotals();
+  AppendRequestCounters("namespace", totals.namespaces, families);
+  AppendRequestCounters("principal", totals.principals, families);
   AppendNamespaceGauges(status.usage_by_namespace, families);
   families.push_back(MakeStageFamily(stages));
   AppendCounters(status.counters, families);

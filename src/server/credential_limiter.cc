@@ -1,0 +1,67 @@
+#include "server/credential_limiter.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr Duration kBurstDuration = 1s;
+// Each holds a connection, which other credentials may need.
+constexpr size_t kMaxRateWaiterCount = 256;
+// One large transfer at a low rate must not lock its credential out for days.
+constexpr Duration kMaxTransferDebt = std::chrono::hours(1);
+
+Duration GetDurationAtRate(uint64_t amount, uint64_t amount_per_second) {
+  const std::chrono::duration<double> duration(static_cast<double>(amount) /
+                                               static_cast<double>(amount_per_second));
+  return duration < kMaxTransferDebt ? std::chrono::ceil<Duration>(duration) : kMaxTransferDebt;
+}
+
+}  // namespace
+
+Task<Status> CredentialLimiter::WaitForTurn(ScopePointer scope, TimePoint deadline,
+                                            RequestTrace& trace) {
+  DEED_CHECK(scope->HasRateLimit());
+  Usage& usage = usage_by_principal_[scope->principal];
+  const TimePoint now = runtime_.GetTime();
+  const TimePoint used_time =
+      std::max({now, scope->max_requests_per_second > 0 ? usage.request_time : now,
+                scope->max_bytes_per_second > 0 ? usage.byte_time : now});
+  const TimePoint turn_time = std::max(now, used_time - kBurstDuration);
+  if (turn_time > now && (turn_time > deadline || usage.waiter_count >= kMaxRateWaiterCount)) {
+    runtime_.Count<"api.rate_limit_rejections">();
+    co_return MakeError(StatusCode::kOverloaded,
+                        "credential {} exceeds its rate limit; its next turn is in {} ms",
+                        QuoteText(scope->name), (turn_time - now) / 1ms);
+  }
+  if (scope->max_requests_per_second > 0) {
+    usage.request_time = std::max(usage.request_time, turn_time) +
+                         GetDurationAtRate(1, scope->max_requests_per_second);
+  }
+  if (turn_time > now) {
+    runtime_.Count<"api.rate_limit_waits">();
+    trace.AddCallerStage("rate_limit", turn_time - now);
+    ++usage.waiter_count;
+    const absl::Cleanup stop_waiting = [&usage] { --usage.waiter_count; };
+    co_await SleepUntil(turn_time);
+  }
+  co_return Status();
+}
+
+void CredentialLimiter::RecordTransfer(const AccessScope& scope, uint64_t size_bytes) {
+  if (scope.max_bytes_per_second > 0) {
+    TimePoint& byte_time = usage_by_principal_[scope.principal].byte_time;
+    const TimePoint now = runtime_.GetTime();
+    byte_time = std::min(
+        std::max(byte_time, now) + GetDurationAtRate(size_bytes, scope.max_bytes_per_second),
+        now + kMaxTransferDebt);
+  }
+}
+
+}  // namespace deed
