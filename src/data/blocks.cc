@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <boost/endian/conversion.hpp>
+#include <functional>
+#include <optional>
 #include <utility>
 
 #include "base/errors.h"
@@ -24,6 +26,21 @@ constexpr uint64_t kMaxBufferBytes = (uint64_t{64} << 10) - 1;
 // Leaves room for a checksum, so that none is split between two buffers.
 size_t GetFreeBytes(const std::string& buffer) {
   return buffer.capacity() - std::min(buffer.capacity(), buffer.size() + kChecksumBytes);
+}
+
+constexpr size_t kMinSharedBytes = size_t{1} << 20;
+
+std::optional<size_t> FindShareableOffset(std::string_view bytes, const Cord& source) {
+  if (bytes.size() < kMinSharedBytes || source.empty()) {
+    return std::nullopt;
+  }
+  const std::string_view chunk = ToStdView(*source.chunk_begin());
+  const std::less_equal<const char*> is_not_after;
+  if (2 * bytes.size() < chunk.size() || !is_not_after(chunk.begin(), bytes.begin()) ||
+      !is_not_after(bytes.end(), chunk.end())) {
+    return std::nullopt;
+  }
+  return bytes.begin() - chunk.begin();
 }
 
 // Reads a cord from front to back, and accumulates the CRC32C of what it reads.
@@ -65,7 +82,17 @@ class ChecksumCursor {
 
 }  // namespace
 
-void ExtentBuilder::Append(std::string_view bytes) {
+void ExtentBuilder::Append(std::string_view bytes, const Cord& source) {
+  if (const std::optional<size_t> offset = FindShareableOffset(bytes, source)) {
+    uncopied_bytes_.Append(source.Subcord(*offset, bytes.size()));
+  } else if (!uncopied_bytes_.empty()) {
+    uncopied_bytes_.Append(ToAbslView(bytes));
+  } else {
+    CopyToBuffers(bytes);
+  }
+}
+
+void ExtentBuilder::CopyToBuffers(std::string_view bytes) {
   while (!bytes.empty()) {
     if (buffers_.empty() || GetFreeBytes(buffers_.back()) == 0) {
       const uint64_t capacity = std::max(GetStoredSize(bytes.size()), size_) + kChecksumBytes;
@@ -84,6 +111,11 @@ void ExtentBuilder::Append(std::string_view bytes) {
 }
 
 EncodedExtent ExtentBuilder::Finish() {
+  while (!uncopied_bytes_.empty()) {
+    const std::string_view chunk = ToStdView(*uncopied_bytes_.chunk_begin());
+    CopyToBuffers(chunk);
+    uncopied_bytes_.RemovePrefix(chunk.size());
+  }
   DEED_CHECK(size_ > 0);
   if (size_ % kBlockBytes != 0) {
     buffers_.back().append(kChecksumBytes, '\0');

@@ -45,17 +45,22 @@ struct EncodedExtent {
 // different threads. It copies each byte once, and allocates no more than twice the appended size.
 class ExtentBuilder {
  public:
-  void Append(std::string_view bytes);
+  // If `bytes` is large and is most of the first chunk of `source`, it is shared until Finish. That
+  // moves the copy and its page faults from the one thread of a stream to the many that hash it.
+  void Append(std::string_view bytes, const Cord& source = {});
 
   // Returns the bytes appended since the previous call, which must not be empty.
   EncodedExtent Finish();
 
-  uint64_t size() const { return size_; }
+  uint64_t size() const { return size_ + uncopied_bytes_.size(); }
 
  private:
+  void CopyToBuffers(std::string_view bytes);
+
   // The stored form, with zeros for the checksums and without that of an incomplete block.
   absl::InlinedVector<std::string, 1> buffers_;
-  uint64_t size_ = 0;
+  uint64_t size_ = 0;    // Of the content in `buffers_`.
+  Cord uncopied_bytes_;  // They follow that content.
 };
 
 // A non-empty range of the content of an extent.

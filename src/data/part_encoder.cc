@@ -68,7 +68,7 @@ void PartEncoder::RemoveFile(OpenFileId id) {
   ++removed_file_count_;
 }
 
-Status PartEncoder::Append(std::string_view bytes) {
+Status PartEncoder::Append(std::string_view bytes, const Cord& source) {
   if (open_file_ == nullptr) {
     return MakeMissingFileError();
   }
@@ -80,7 +80,7 @@ Status PartEncoder::Append(std::string_view bytes) {
   while (!bytes.empty()) {
     const std::string_view prefix = bytes.substr(0, GetChunkRemainder());
     bytes.remove_prefix(prefix.size());
-    extent_.Append(prefix);
+    extent_.Append(prefix, source);
     if (GetChunkRemainder() == 0) {
       DEED_RETURN_IF_ERROR(EndExtent(/*is_packed=*/false));
     }

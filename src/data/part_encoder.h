@@ -59,7 +59,7 @@ class PartEncoder {
 
   // See PartWriter.
   Status BeginFile(std::string_view path);
-  Status Append(std::string_view bytes);
+  Status Append(std::string_view bytes, const Cord& source = {});  // See ExtentBuilder::Append.
   Result<FinishedPart> Finish();
 
   // Fails, and changes nothing, if the part cannot get a file at `path`.

@@ -32,7 +32,7 @@ Result<BodyDecoder::State> BodyDecoder::Decode(size_t max_bytes) {
   for (size_t decoded_bytes = 0;; decoded_bytes += kEventCostBytes) {
     if (!unwritten_bytes_.empty()) {
       decoded_bytes += unwritten_bytes_.size();
-      DEED_ASSIGN_OR_RETURN(unwritten_bytes_, writer_.TryAppend(unwritten_bytes_));
+      DEED_ASSIGN_OR_RETURN(unwritten_bytes_, writer_.TryAppend(unwritten_bytes_, open_input_));
     }
     if (!unwritten_bytes_.empty()) {
       return State::kNeedsMemory;

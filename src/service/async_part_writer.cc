@@ -85,7 +85,7 @@ Status AsyncPartWriter::BeginFile(std::string_view path) {
   return ReserveFileEntry(path);
 }
 
-Result<std::string_view> AsyncPartWriter::TryAppend(std::string_view bytes) {
+Result<std::string_view> AsyncPartWriter::TryAppend(std::string_view bytes, const Cord& source) {
   DEED_RETURN_IF_ERROR(CheckState());
   is_large_ = is_large_ || encoder_->part_size() + bytes.size() > kNonBlockingPartBytes;
   do {
@@ -95,7 +95,7 @@ Result<std::string_view> AsyncPartWriter::TryAppend(std::string_view bytes) {
       break;
     }
     DEED_RETURN_IF_ERROR(CheckState());
-    DEED_RETURN_IF_ERROR(RecordError(encoder_->Append(prefix)));
+    DEED_RETURN_IF_ERROR(RecordError(encoder_->Append(prefix, source)));
     SendObjects();
     bytes.remove_prefix(prefix.size());
   } while (!bytes.empty());

@@ -30,8 +30,9 @@ class AsyncPartWriter {
 
   Status BeginFile(std::string_view path);
 
-  // Appends as much of `bytes` as needs no wait for memory, and returns the rest.
-  Result<std::string_view> TryAppend(std::string_view bytes);
+  // Appends as much of `bytes` as needs no wait for memory, and returns the rest. See
+  // ExtentBuilder::Append for `source`.
+  Result<std::string_view> TryAppend(std::string_view bytes, const Cord& source = {});
 
   // Waits until TryAppend can continue, and makes the part large. `timeout` restarts while the
   // transfers that hold the memory make progress.

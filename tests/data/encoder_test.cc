@@ -81,6 +81,27 @@ TEST(BlocksTest, StoredFormIsIndependentOfAppendSizes) {
   }
 }
 
+TEST(BlocksTest, SharedAndCopiedAppendsGiveTheSameStoredForm) {
+  constexpr size_t kPieceBytes = size_t{2} << 20;
+  const std::string content = GenerateContent(3 * kPieceBytes + 100, 1);
+  ExtentBuilder builder;
+  bool is_source_released = false;
+  builder.Append(content.substr(0, 50));
+  {
+    const std::string_view view = std::string_view(content).substr(0, kPieceBytes);
+    const Cord source =
+        absl::MakeCordFromExternal(ToAbslView(view), [&] { is_source_released = true; });
+    builder.Append(view.substr(50), source);
+    builder.Append(std::string_view(content).substr(kPieceBytes, kPieceBytes), source);  // Outside.
+  }
+  builder.Append(content.substr(2 * kPieceBytes));
+  EXPECT_FALSE(is_source_released);
+  EXPECT_EQ(builder.size(), content.size());
+  EXPECT_TRUE(builder.Finish().stored_bytes == BuildExtent(content).stored_bytes);
+  EXPECT_TRUE(is_source_released);
+  EXPECT_EQ(builder.size(), 0);
+}
+
 TEST(BlocksTest, RejectsABlockFromAnotherPosition) {
   const std::string content(2 * kBlockBytes, 'a');
   const EncodedExtent extent = BuildExtent(content);
