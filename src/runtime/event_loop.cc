@@ -172,6 +172,9 @@ void EventLoop::OffloadTo(WorkerKind kind, std::move_only_function<void()> work,
     std::exchange(work, nullptr)();
     state.FinishJob(kind, std::move(on_done));
   };
+  if (kind == WorkerKind::kCompute || kind == WorkerKind::kTransfer) {
+    load_.RecordJob();
+  }
   if (kind != WorkerKind::kIo) {
     state_->GetWorkers(kind).Post(std::move(job));
     return;

@@ -20,6 +20,8 @@ constexpr Duration kMinBatchInterval = 4ms;
 constexpr double kMinEventsPerBatch = 1.25;
 constexpr size_t kMinJudgedBatchCount = 16;
 constexpr Duration kBatchTrialInterval = 4s;
+// A long transfer is a chain of jobs, each of which would wait for a batch.
+constexpr Duration kMaxStreamJobInterval = 25ms;
 
 }  // namespace
 
@@ -46,10 +48,11 @@ void LoopLoad::Update(TimePoint now, Duration total_cpu_time) {
   utilization_ = std::lerp(utilization_, cpu_time / interval,
                            std::min(1.0, interval / kUtilizationTimeConstant));
   is_busy_ = 100 * utilization_ >= options_.busy_percent;
-  UpdateBatchInterval(now);
+  const auto job_count = static_cast<int64_t>(std::exchange(job_count_, 0));
+  UpdateBatchInterval(now, /*is_streaming=*/job_count * kMaxStreamJobInterval >= interval);
 }
 
-void LoopLoad::UpdateBatchInterval(TimePoint now) {
+void LoopLoad::UpdateBatchInterval(TimePoint now, bool is_streaming) {
   if (batch_count_ >= kMinJudgedBatchCount) {
     const auto event_count = static_cast<double>(std::exchange(batched_event_count_, 0));
     if (event_count < kMinEventsPerBatch * static_cast<double>(std::exchange(batch_count_, 0))) {
@@ -59,7 +62,7 @@ void LoopLoad::UpdateBatchInterval(TimePoint now) {
   const Duration interval = std::min<Duration>(kBatchIntervalPerWakeupDelay * mean_wakeup_delay_,
                                                options_.max_batch_interval_ms * 1ms);
   const bool is_batching =
-      !is_busy_ && interval >= kMinBatchInterval && now >= next_batch_trial_time_;
+      !is_busy_ && !is_streaming && interval >= kMinBatchInterval && now >= next_batch_trial_time_;
   batch_interval_ = is_batching ? interval : Duration::zero();
 }
 

@@ -27,6 +27,8 @@ class LoopLoad {
   void RecordWakeupDelay(Duration delay);
   // Records a poll that followed a pause of the batch interval.
   void RecordBatch(size_t event_count);
+  // Records a job of a worker thread, such as a step of a long transfer.
+  void RecordJob() { ++job_count_; }
 
   bool IsUpdateDue(TimePoint now) const;
   // `total_cpu_time` includes the offloaded work, so that offloading does not end itself.
@@ -41,7 +43,7 @@ class LoopLoad {
   Duration batch_interval() const { return batch_interval_; }
 
  private:
-  void UpdateBatchInterval(TimePoint now);
+  void UpdateBatchInterval(TimePoint now, bool is_streaming);
 
   IoOptions options_;
   TimePoint update_time_;
@@ -51,7 +53,8 @@ class LoopLoad {
   Duration mean_wakeup_delay_{};
   Duration batch_interval_{};
   TimePoint next_batch_trial_time_;
-  // These two count since the last update.
+  size_t job_count_ = 0;  // Since the last update.
+  // These two count since the batches were last judged.
   size_t batch_count_ = 0;
   size_t batched_event_count_ = 0;
 };

@@ -11,6 +11,7 @@ class LoopLoadTest : public testing::Test {
     double utilization = 0.2;
     Duration wakeup_delay = 50us;
     size_t events_per_batch = 3;
+    Duration job_interval = 100ms;
   };
 
   LoopLoadTest() { load_.SetOptions({.max_batch_interval_ms = 6}); }
@@ -22,6 +23,9 @@ class LoopLoadTest : public testing::Test {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kStep) {
       cpu_time_ += std::chrono::round<Duration>(kStep * traffic.utilization);
       load_.RecordWakeupDelay(traffic.wakeup_delay);
+      if (now_.time_since_epoch() % traffic.job_interval < kStep) {
+        load_.RecordJob();
+      }
       if (load_.batch_interval() > Duration::zero()) {
         load_.RecordBatch(traffic.events_per_batch);
         batching_duration += kStep;
@@ -70,6 +74,13 @@ TEST_F(LoopLoadTest, ASequentialClientIsRarelyDelayed) {
 TEST_F(LoopLoadTest, ABusyLoopNeverPauses) {
   RunFor(1s, {.utilization = 0.9});
   EXPECT_EQ(RunFor(5s, {.utilization = 0.9, .wakeup_delay = 3ms}), 0);
+}
+
+TEST_F(LoopLoadTest, ALongTransferEndsTheBatches) {
+  RunFor(2s, {.wakeup_delay = 3ms});
+  const Traffic transfer{.wakeup_delay = 3ms, .job_interval = 15ms};
+  EXPECT_GT(RunFor(200ms, transfer), 0);
+  EXPECT_EQ(RunFor(5s, transfer), 0);
 }
 
 TEST_F(LoopLoadTest, DefaultOptionsHaveNoBatches) {
