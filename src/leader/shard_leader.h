@@ -11,6 +11,7 @@
 #include "format/peer.pb.h"
 #include "leader/change_tap.h"
 #include "leader/claim_lease.h"
+#include "leader/condition_times.h"
 #include "leader/load_meter.h"
 #include "leader/recent_removals.h"
 #include "leader/retention_clock.h"
@@ -124,6 +125,7 @@ class ShardLeader {
   const ShardControl& control() const { return control_; }
   ClaimLease& claim_lease() { return claim_lease_; }
   const ClaimLease& claim_lease() const { return claim_lease_; }
+  ConditionTimes& condition_times() { return condition_times_; }
   WriteGate& gate() { return gate_; }
   ShardViews& views() { return views_; }
   const ShardViews& views() const { return views_; }
@@ -164,6 +166,7 @@ class ShardLeader {
   WriteGate gate_{control_};
   ShardViews views_{state()};
   ClaimLease claim_lease_{state()};
+  ConditionTimes condition_times_{std::max(adopted_time_ms_, adoption_timestamp_ms_)};
   std::set<uint64_t> active_try_ids_;
   LoadMeter load_;
   CatalogWork catalog_work_;

@@ -303,6 +303,9 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
     }
     preparation.input.prior_index = home.FindNamespaceIndex();
     receipt = AppendOperation(preparation, request);
+    if (!home.control().IsSoleShard()) {
+      home.condition_times().RecordOperation(operation, preparation.input.time_ms);
+    }
     // The worker of a large record has the blocks.
     if (!receipt && session.CanAppend(home.id())) {
       execution.need = Preparation::Need::kBlocks;

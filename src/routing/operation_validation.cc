@@ -189,9 +189,11 @@ Status ValidateTransfers(const pb::Operation& operation) {
 }
 
 Status ValidateShardRequest(const pb::ShardRequest& request, size_t payload_size) {
-  if (request.has_lock()) {
-    DEED_RETURN_IF_ERROR(ValidateName(
-        "home namespace", GetNamespaceOfShard(request.lock().home_shard()), kMaxNamespaceBytes));
+  if (request.has_lock() || request.prepare().has_lock()) {
+    const pb::ShardRequest::Lock& lock =
+        request.has_lock() ? request.lock() : request.prepare().lock();
+    DEED_RETURN_IF_ERROR(
+        ValidateName("home namespace", GetNamespaceOfShard(lock.home_shard()), kMaxNamespaceBytes));
   }
   std::set<std::string_view> names;
   for (const pb::Part& part : request.prepare().parts()) {

@@ -79,6 +79,7 @@ Task<Status> CommitTry::LockShares(TimePoint deadline) {
     Abort();
     // Shared locks may overlap without end, so the try queues behind them in all its shards.
     for (auto& [shard, share] : shares_) {
+      share.expected_versions.clear();
       if (has_met_shared_lock_ && share.lock.mode() == pb::ShardRequest::NAMES) {
         share.lock.set_mode(pb::ShardRequest::BULK);
         share.lock.mutable_scope()->clear_shared_names();
@@ -103,10 +104,13 @@ Task<Result<std::optional<ShardId>>> CommitTry::LockOnce(std::optional<ShardId> 
     }
   }
   std::optional<ShardId> conflict;
+  const bool is_sole_lock = std::ranges::count_if(shares_, [](const auto& entry) {
+                              return !entry.second.is_lock_deferred();
+                            }) == 1;
   const auto lock = [&](const ShardId& shard, ShardShare& share) -> Task<Status> {
-    if (shard != first) {
+    if (shard != first && !share.is_lock_deferred()) {
       DEED_CO_ASSIGN_OR_RETURN(const bool is_locked,
-                               co_await LockShare(shard, share, shares_.size() == 1, deadline));
+                               co_await LockShare(shard, share, is_sole_lock, deadline));
       conflict = is_locked ? conflict : shard;
     }
     co_return Status();
@@ -121,9 +125,7 @@ Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, ShardShare& share,
   PeerRequest request = CreateShardRequest(shard, id_);
   request.message.set_generation(share.generation);
   pb::ShardRequest& step = *request.message.mutable_shard();
-  *step.mutable_lock() = share.lock;
-  step.mutable_lock()->set_home_shard(home_->namespace_name());
-  step.mutable_lock()->set_waits(waits);
+  *step.mutable_lock() = CreateLock(share, waits);
   share.read_parts.clear();
   while (true) {
     DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,
@@ -150,6 +152,13 @@ Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, ShardShare& share,
   }
 }
 
+pb::ShardRequest::Lock CommitTry::CreateLock(const ShardShare& share, bool waits) const {
+  pb::ShardRequest::Lock lock = share.lock;
+  lock.set_home_shard(home_->namespace_name());
+  lock.set_waits(waits);
+  return lock;
+}
+
 uint64_t CommitTry::CreateTimestampMs() const {
   uint64_t time_ms = session_->retention().CreateTimestampMs();
   for (const auto& [shard, share] : shares_) {
@@ -171,9 +180,18 @@ Task<Status> CommitTry::PrepareShare(const ShardId& shard, ShardShare& share, Ep
   const auto batches = DivideParts(share.staged_parts, session_->tuning().max_parts_per_change);
   const auto send = [&](size_t index) {
     PeerRequest request = CreateShardRequest(shard, id_);
-    request.message.mutable_shard()->set_lock_token(share.locked.lock_token());
     pb::ShardRequest::Prepare& prepare = *request.message.mutable_shard()->mutable_prepare();
     *prepare.mutable_intent() = share.intent;
+    if (share.is_lock_deferred()) {
+      DEED_CHECK(share.staged_parts.empty());
+      contacted_shards_.push_back(shard);
+      request.message.set_generation(share.generation);
+      *prepare.mutable_lock() = CreateLock(share, /*waits=*/false);
+      prepare.mutable_expected_versions()->Add(share.expected_versions.begin(),
+                                               share.expected_versions.end());
+    } else {
+      request.message.mutable_shard()->set_lock_token(share.locked.lock_token());
+    }
     if (share.intent.has_inherited()) {
       prepare.set_pin(pin);
     }
@@ -191,6 +209,7 @@ Task<Status> CommitTry::SendPrepare(PeerRequest request, ShardShare& share, Time
   DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
                            co_await dependencies_.caller.Call(request, deadline));
   if (reply.code() != pb::Reply::OK) {
+    is_deferred_lock_refused_ = is_deferred_lock_refused_ || share.is_lock_deferred();
     required_epoch_ = std::max<Epoch>(required_epoch_, reply.min_epoch());
     dependencies_.epochs.Observe(reply.min_epoch());
     co_return MakeError(StatusCode::kUnavailable, "a participant answered {}",

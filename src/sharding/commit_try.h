@@ -28,7 +28,7 @@ class CommitTry {
   ~CommitTry() { Abort(); }
 
   // Locks the shares and reads their parts. Fails with kUnavailable if a map was outdated, after it
-  // has updated the cache.
+  // has updated the cache. A deferred lock is taken too if another one has had a conflict.
   Task<Status> LockShares(TimePoint deadline);
 
   // S69: returns a time after those of the transactions that the locked shards have applied.
@@ -46,6 +46,8 @@ class CommitTry {
   // Releases the locks and the intents, after which LockShares may start again.
   void Abort();
 
+  // Returns true if PrepareShares has failed because a shard did not grant a deferred lock.
+  bool is_deferred_lock_refused() const { return is_deferred_lock_refused_; }
   ShareMap& shares() { return shares_; }
   const SessionPointer& session() const { return session_; }
   const ShardLeaderPointer& home() const { return home_; }
@@ -61,6 +63,7 @@ class CommitTry {
   Task<Status> PrepareShare(const ShardId& shard, ShardShare& share, Epoch pin, const Cord& payload,
                             TimePoint deadline);
   Task<Status> SendPrepare(PeerRequest request, ShardShare& share, TimePoint deadline);
+  pb::ShardRequest::Lock CreateLock(const ShardShare& share, bool waits) const;
 
   const Dependencies& dependencies_;
   Runtime& runtime_ = dependencies_.runtime;
@@ -70,6 +73,7 @@ class CommitTry {
   uint64_t id_ = 0;  // 0 unless the try is active.
   std::vector<ShardId> contacted_shards_;
   bool has_met_shared_lock_ = false;
+  bool is_deferred_lock_refused_ = false;
   Epoch read_pin_ = 0;
   Epoch required_epoch_ = 0;
 };

@@ -9,6 +9,7 @@
 #include "catalog/work_budget.h"
 #include "format/shard_name.h"
 #include "runtime/combinators.h"
+#include "sharding/deferred_locks.h"
 
 namespace deed {
 namespace {
@@ -56,15 +57,34 @@ Task<Status> DistributedTransaction::Prepare(const PeerRequest& request,
                                              const std::set<std::string>& namespace_names,
                                              PlannerInput input, std::optional<Epoch> copy_pin,
                                              TimePoint deadline) {
+  const Status status = co_await RunRounds(request, namespace_names, input, copy_pin, deadline);
+  if (!try_.is_deferred_lock_refused()) {
+    co_return status;
+  }
+  dependencies_.runtime.Count<"shard.refused_deferred_locks">();
+  try_.Abort();
+  co_return co_await RunRounds(request, namespace_names, std::move(input), copy_pin, deadline);
+}
+
+Task<Status> DistributedTransaction::RunRounds(const PeerRequest& request,
+                                               const std::set<std::string>& namespace_names,
+                                               PlannerInput input, std::optional<Epoch> copy_pin,
+                                               TimePoint deadline) {
   const pb::Operation& operation = request.message.execute();
   const std::string home_namespace = input.home;
   dependencies_.maps.Update(home_namespace, try_.home()->control().map());
   DEED_CO_ASSIGN_OR_RETURN(const NamespaceMaps maps,
                            co_await LockNamespaces(operation, namespace_names, deadline));
+  AssumeLockedParts(try_.shares());
   // S69: later than the transactions that it has waited for.
   input.time_ms = std::max(input.time_ms, try_.CreateTimestampMs());
   DEED_CO_RETURN_IF_ERROR(co_await PlanOperation(operation, std::move(input), maps));
   AddPartnerIds(try_.shares());
+  const bool has_lasting_condition =
+      std::ranges::any_of(operation.mutations(), HasLastingCondition);
+  for (auto& [shard, share] : try_.shares()) {
+    share.intent.set_has_lasting_condition(has_lasting_condition);
+  }
   std::optional<Epoch> pin = copy_pin;
   if (operation.has_pin()) {
     pin = std::min<Epoch>(operation.pin(), pin.value_or(operation.pin()));
@@ -87,6 +107,9 @@ Task<Result<NamespaceMaps>> DistributedTransaction::LockNamespaces(const pb::Ope
       maps[name] = dependencies_.maps.Get(name);
     }
     try_.shares() = DivideLocks(operation, maps);
+    if (!try_.is_deferred_lock_refused()) {
+      DeferLocks(operation, try_.home()->id(), try_.shares());
+    }
     DEED_CO_RETURN_IF_ERROR(co_await try_.LockShares(deadline));
     if (!RecreatesNamespace(operation, try_.shares()) || !names.insert(kDeletionNamespace).second) {
       co_return maps;

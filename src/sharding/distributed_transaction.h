@@ -23,6 +23,9 @@ class DistributedTransaction {
   const CommitTry& commit_try() const { return try_; }
 
  private:
+  // Locks, plans and prepares the shares. No lock is deferred once a shard has refused one.
+  Task<Status> RunRounds(const PeerRequest& request, const std::set<std::string>& namespace_names,
+                         PlannerInput input, std::optional<Epoch> copy_pin, TimePoint deadline);
   // Returns the maps of the locked namespaces.
   Task<Result<NamespaceMaps>> LockNamespaces(const pb::Operation& operation,
                                              std::set<std::string> names, TimePoint deadline);

@@ -1,6 +1,7 @@
 #include "sharding/participant.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <utility>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "catalog/queries.h"
 #include "catalog/run_inheritance.h"
 #include "catalog/shard_map.h"
+#include "catalog/version.h"
 #include "format/shard_name.h"
 #include "leader/view_service.h"
 #include "sharding/resolution.h"
@@ -57,7 +59,8 @@ class Participant {
       case pb::ShardRequest::kLock:
         co_return co_await ServeLock();
       case pb::ShardRequest::kPrepare:
-        co_return co_await ServePrepare();
+        co_return co_await (step_.prepare().has_lock() ? ServeLockAndPrepare()
+                                                       : ServePrepare(step_.lock_token()));
       case pb::ShardRequest::kSplitProposal:
         shard_->load().RecordSplitProposal(request_.message);
         co_return MakeReply(pb::Reply::OK);
@@ -74,14 +77,14 @@ class Participant {
 
  private:
   Task<Result<pb::Reply>> ServeLock() {
-    const bool passes_runs = PassesRuns(step_.lock().mode());
+    const bool passes_runs = PassesRuns(lock_step_.mode());
     if (passes_runs && shard_->state().part_table().flushable_bytes() >
                            session_.tuning().catalog.max_flush_bytes) {
       co_return MakeError(StatusCode::kUnavailable, "{} must flush its parts first",
                           QuoteText(FormatShardName(shard_->namespace_name())));
     }
     // The purge would otherwise go on while each try locks the namespaces in vain.
-    if (step_.lock().mode() == pb::ShardRequest::TRANSFER &&
+    if (lock_step_.mode() == pb::ShardRequest::TRANSFER &&
         shard_->state().part_table().has_drops()) {
       co_return MakeError(StatusCode::kUnavailable, "{} must purge its dropped parts first",
                           QuoteText(FormatShardName(shard_->namespace_name())));
@@ -97,7 +100,7 @@ class Participant {
     DEED_CO_RETURN_IF_ERROR(FindOwnLock(token).status());
     // S44. A child that a split activates has an older map, or none.
     const uint32_t generation = GetCurrentGeneration(control_.map());
-    const bool is_reshard = step_.lock().mode() == pb::ShardRequest::RESHARD;
+    const bool is_reshard = lock_step_.mode() == pb::ShardRequest::RESHARD;
     if (is_reshard ? generation > request_.message.generation()
                    : generation != request_.message.generation()) {
       ReleaseLock();
@@ -110,10 +113,10 @@ class Participant {
         passes_runs ? control_.properties() : SummarizeProperties(control_.properties());
     fields.mutable_position()->set_index(shard_->state().last_index());
     fields.set_max_id_time_ms(is_reshard ? GetMaxIdTimeMs(shard_->state()) : 0);
-    fields.set_violates_drop_fence(step_.lock().has_drop_fence() &&
-                                   ViolatesDropFence(step_.lock().drop_fence(), control_.number(),
+    fields.set_violates_drop_fence(lock_step_.has_drop_fence() &&
+                                   ViolatesDropFence(lock_step_.drop_fence(), control_.number(),
                                                      shard_->state().timeline().message(),
-                                                     step_.lock().scope()));
+                                                     lock_step_.scope()));
     for (ReadLockedParts(reply); !blocks_->is_complete(); ReadLockedParts(reply)) {
       DEED_CO_RETURN_IF_ERROR(co_await session_.ReadMissingBlocks(*shard_, *blocks_, deadline_));
       DEED_CO_RETURN_IF_ERROR(FindOwnLock(token).status());
@@ -122,21 +125,34 @@ class Participant {
       *fields.mutable_run_set() = GetVisibleRuns(shard_->state().part_table());
       fields.set_has_drops(shard_->state().part_table().has_drops());
     }
-    if (step_.lock().reads_all_contents() && !passes_runs) {
+    if (lock_step_.reads_all_contents() && !passes_runs) {
       shard_->MarkPartsShared();
     }
     // The later intent proves what the conditions need. References need a proof before it (S17d).
     if (!reply.is_truncated() &&
-        (step_.lock().reads_all_contents() || !step_.lock().content_names().empty())) {
-      DEED_CO_RETURN_IF_ERROR(co_await ProveState());
+        (lock_step_.reads_all_contents() || !lock_step_.content_names().empty())) {
+      DEED_CO_RETURN_IF_ERROR(co_await ProvePosition(GetCopiedPosition()));
     }
     co_return reply;
+  }
+
+  // Returns a position that covers the parts whose contents the lock reads. A busy shard always has
+  // later records in flight, which would take a store write longer.
+  uint64_t GetCopiedPosition() const {
+    if (lock_step_.reads_all_parts()) {
+      return shard_->appended_position();
+    }
+    uint64_t position = 0;
+    for (const std::string& name : lock_step_.content_names()) {
+      position = std::max(position, shard_->GetUnprovenPosition(name));
+    }
+    return position;
   }
 
   // It has an intent if the lock conflicts with a name that another try shares.
   pb::Reply MakeConflictReply() const {
     pb::Reply reply = MakeReply(pb::Reply::LOCK_CONFLICT);
-    const pb::Scope& scope = step_.lock().scope();
+    const pb::Scope& scope = lock_step_.scope();
     const auto is_reader = [&](const TableLock& other) {
       return std::ranges::any_of(other.intent.scope().shared_names(), [&](const std::string& name) {
         return std::ranges::binary_search(scope.names(), name) &&
@@ -152,7 +168,7 @@ class Participant {
   // Returns the token of the granted lock, or 0 for a conflict. A try waits while it holds other
   // locks only for a try that never does so, and therefore no tries deadlock.
   Task<Result<uint64_t>> AcquireLock() {
-    const pb::ShardRequest::Lock& lock = step_.lock();
+    const pb::ShardRequest::Lock& lock = lock_step_;
     const auto excludes = [&](const TableLock& other) {
       return lock.mode() == pb::ShardRequest::NAMES || other.mode != pb::ShardRequest::NAMES;
     };
@@ -197,7 +213,7 @@ class Participant {
   }
 
   void ReadLockedParts(pb::Reply& reply) const {
-    const pb::ShardRequest::Lock& lock = step_.lock();
+    const pb::ShardRequest::Lock& lock = lock_step_;
     reply.clear_parts();
     reply.clear_is_truncated();
     size_t size_bytes = 0;
@@ -251,10 +267,32 @@ class Participant {
     }
   }
 
-  Task<Result<pb::Reply>> ServePrepare() {
+  Task<Result<pb::Reply>> ServeLockAndPrepare() {
+    DEED_CO_ASSIGN_OR_RETURN(pb::Reply locked, co_await ServeLock());
+    if (locked.code() != pb::Reply::OK) {
+      co_return locked;
+    }
+    if (!std::ranges::equal(locked.parts(), step_.prepare().expected_versions(),
+                            std::bind_front(&Participant::IsExpectedPart, this))) {
+      ReleaseLock();
+      co_return MakeReply(pb::Reply::LOCK_CONFLICT);
+    }
+    runtime_.Count<"shard.deferred_locks">();
+    co_return co_await ServePrepare(locked.shard().lock_token());
+  }
+
+  // The home has planned the try with `version` (S168), and has chosen its time without this
+  // leader's clock. That time must follow the transactions that have used the part (S169).
+  bool IsExpectedPart(const pb::Part& part, const std::string& version) const {
+    const uint64_t time_ms = step_.prepare().intent().time_ms();
+    return FormatVersion(part.version()) == version && time_ms > part.commit_time_ms() &&
+           time_ms > shard_->condition_times().GetTimeMs(part.name());
+  }
+
+  Task<Result<pb::Reply>> ServePrepare(uint64_t lock_token) {
     const pb::ShardRequest::Prepare& prepare = step_.prepare();
     // S40: the names have been locked since they were read, and the try is not resolved.
-    DEED_CO_ASSIGN_OR_RETURN(const TableLock* lock, FindOwnLock(step_.lock_token()));
+    DEED_CO_ASSIGN_OR_RETURN(const TableLock* lock, FindOwnLock(lock_token));
     if (prepare.has_pin() && prepare.pin() < session_.min_epoch()) {
       pb::Reply reply = MakeReply(pb::Reply::STALE_PIN);
       reply.set_min_epoch(session_.min_epoch());
@@ -285,6 +323,7 @@ class Participant {
     pb::Intent intent = step_.prepare().intent();
     intent.MergeFrom(lock.intent);
     intent.set_epoch(session_.min_epoch());
+    intent.set_skips_lock_round(step_.prepare().has_lock());
     pb::Version& version = *intent.mutable_first_version();
     version.set_term(shard_->term());
     version.set_term_nonce(static_cast<uint32_t>(session_.log().value));
@@ -307,6 +346,9 @@ class Participant {
         runtime_.Count<"shard.ordered_resolution_waits">();
         DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
         continue;
+      }
+      if (step_.resolve_as_committed()) {
+        shard_->condition_times().RecordIntent(lock->intent);
       }
       is_appended_here = AppendResolution(lock->intent);
       if (!is_appended_here) {
@@ -428,8 +470,9 @@ class Participant {
   }
 
   // S15, for the whole state at the time of the call.
-  Task<Status> ProveState() {
-    const uint64_t position = shard_->appended_position();
+  Task<Status> ProveState() { return ProvePosition(shard_->appended_position()); }
+
+  Task<Status> ProvePosition(uint64_t position) {
     DEED_CO_RETURN_IF_ERROR(co_await session_.head().ProveOpen(deadline_));
     co_return co_await session_.writer().WaitUntilEffective(position, deadline_);
   }
@@ -450,6 +493,8 @@ class Participant {
   const PeerRequest& request_;
   const TimePoint deadline_;
   const pb::ShardRequest& step_ = request_.message.shard();
+  const pb::ShardRequest::Lock& lock_step_ =
+      step_.has_prepare() ? step_.prepare().lock() : step_.lock();
   ShardControl& control_ = shard_->control();
   const std::shared_ptr<BlockSet> blocks_ = std::make_shared<BlockSet>(&session_.GetCatalogCache());
 };

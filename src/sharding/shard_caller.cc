@@ -30,6 +30,7 @@ Task<Result<pb::Reply>> ShardCaller::CallOnce(const ShardId& id, PeerRequest& re
                                            std::move(shard), request, deadline);
     }
     if (const std::optional<Route> route = directory_.FindRoute(id)) {
+      runtime_.Count<"shard.peer_requests">();
       co_return co_await directory_.CallLeader(*route, request, deadline);
     }
     DEED_CO_RETURN_IF_ERROR(co_await EstablishLeader(id, deadline));

@@ -13,8 +13,11 @@ namespace deed {
 
 // The share of one shard in one try, at the coordinator. Each step sets one group of fields.
 struct ShardShare {
+  bool is_lock_deferred() const { return !expected_versions.empty(); }
+
   uint32_t generation = 0;
   pb::ShardRequest::Lock lock;
+  std::vector<std::string> expected_versions;  // Of the names of `lock`. See DeferLocks.
 
   pb::ShardReply locked;
   std::vector<PartPointer> read_parts;

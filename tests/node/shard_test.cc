@@ -113,6 +113,45 @@ TEST_F(ShardTest, APublishToASplitNamespaceNeedsNoIntent) {
   EXPECT_EQ(GetCounter("shard.commits"), commit_count);
 }
 
+TEST_F(ShardTest, AMergeLocksItsSourcesWithTheirIntents) {
+  SplitUnderLoad();
+  cluster.scheduler().RunFor(1s);
+  EXPECT_THAT(Commit(*nodes[2], CreateMerge(*nodes[2], "p_merged")), IsCommitted());
+  EXPECT_EQ(GetCounter("shard.deferred_locks"), kShardNodeCount - 1);
+  EXPECT_EQ(GetCounter("shard.refused_deferred_locks"), 0);
+  EXPECT_THAT(ReadPages(*nodes[0], ListPage(*nodes[0], {.prefix = "p"})), ElementsAre("p_merged"));
+}
+
+TEST_F(ShardTest, AMergeWithAWrongVersionInAnyShardIsRefused) {
+  SplitUnderLoad();
+  for (size_t index = 0; index < kShardedPartCount; ++index) {
+    Transaction merge = CreateMerge(*nodes[2], "p_merged");
+    std::get<Remove>(merge.mutations[index + 1]).if_version = index % 4 == 0 ? "x" : "1-999";
+    EXPECT_THAT(Commit(*nodes[2], std::move(merge)), IsRefused(Reason::kVersionMismatch));
+  }
+  EXPECT_GT(GetCounter("shard.refused_deferred_locks"), 0);
+  EXPECT_EQ(ReadPages(*nodes[0], ListPage(*nodes[0], {.prefix = "p"})), names);
+}
+
+// S169: the home chooses the time of the merge while its sources are still being required.
+TEST_F(ShardTest, AMergeLocksFirstIfASourceWasRequiredAfterItsTime) {
+  SplitUnderLoad();
+  cluster.scheduler().RunFor(1s);
+  cluster.network().SetOptions({.min_latency = 20ms, .max_latency = 20ms});
+  const auto merge =
+      SpawnFuture(nodes[2]->tasks(), nodes[2]->core().Commit(CreateMerge(*nodes[2], "p_merged")));
+  for (int round = 0; round < 10; ++round) {
+    for (const std::string& name : names) {
+      SpawnFuture(nodes[3]->tasks(), nodes[3]->core().Commit({{Require{"t", name}}}));
+    }
+    cluster.scheduler().RunFor(5ms);
+  }
+  cluster.scheduler().RunFor(5s);
+  ASSERT_TRUE(merge.IsReady());
+  EXPECT_THAT(ExpectOutcome(merge.Get()), IsCommitted());
+  EXPECT_EQ(GetCounter("shard.refused_deferred_locks"), 1);
+}
+
 TEST_F(ShardTest, OnlyOneOfTwoMergesOfTheSameSourcesCommits) {
   SplitUnderLoad();
   std::vector<Future<Result<Outcome>>> merges;
