@@ -80,16 +80,12 @@ void LoadMeter::RecordReport(const pb::Request& request, TimePoint raw_time) {
 }
 
 void LoadMeter::RecordSplitProposal(const pb::Request& request) {
-  pb::ShardRequest::SplitProposal& proposal = split_proposals_[request.generation()];
-  if (request.shard().split_proposal().shard_count() > proposal.shard_count()) {
-    proposal = request.shard().split_proposal();
+  const pb::ShardRequest::SplitProposal& plan = request.shard().split_proposal();
+  if (!split_proposal_ ||
+      std::pair(request.generation(), plan.shard_count()) >
+          std::pair(split_proposal_->generation, split_proposal_->plan.shard_count())) {
+    split_proposal_ = {request.generation(), plan};
   }
-}
-
-std::optional<pb::ShardRequest::SplitProposal> LoadMeter::TakeSplitProposal(uint32_t generation) {
-  const auto proposals = std::exchange(split_proposals_, {});
-  const auto entry = proposals.find(generation);
-  return entry == proposals.end() ? std::nullopt : std::optional(entry->second);
 }
 
 void LoadMeter::RecordDivisibleWork(const pb::Request& request, double load) {

@@ -4,8 +4,8 @@
 
 #include <chrono>
 #include <cstdint>
-#include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "deed/operation_id.h"
@@ -44,6 +44,11 @@ struct RequestSample {
   bool needs_claim = false;  // Its operation id selects a further shard (S48).
 };
 
+struct SplitProposal {
+  uint32_t generation = 0;  // The one that it would end.
+  pb::ShardRequest::SplitProposal plan;
+};
+
 // Measures the ShardLoad of one shard in consecutive intervals.
 class LoadMeter {
  public:
@@ -52,10 +57,9 @@ class LoadMeter {
   // For an operation that arrives at `raw_time`.
   void RecordReport(const pb::Request& request, TimePoint raw_time);
 
-  // Keeps the largest SplitProposal of another shard, until TakeSplitProposal.
+  // Keeps the largest SplitProposal of the latest generation, until TakeSplitProposal.
   void RecordSplitProposal(const pb::Request& request);
-  // Returns nullopt unless it was made in `generation`.
-  std::optional<pb::ShardRequest::SplitProposal> TakeSplitProposal(uint32_t generation);
+  std::optional<SplitProposal> TakeSplitProposal() { return std::exchange(split_proposal_, {}); }
 
   // Sets only `recently_offered` and `caller_count`.
   ShardLoad recent() const {
@@ -87,8 +91,8 @@ class LoadMeter {
   double indivisible_count_ = 0;
   size_t report_count_ = 0;
   size_t bypass_count_ = 0;
-  std::map<uint32_t, pb::ShardRequest::SplitProposal> split_proposals_;  // By generation.
-  double reported_load_ = 0;                                             // The sum of `reports_`.
+  std::optional<SplitProposal> split_proposal_;
+  double reported_load_ = 0;                   // The sum of `reports_`.
   absl::btree_map<uint64_t, Report> reports_;  // The latest, by process id.
   size_t request_count_ = 0;                   // Since the last TakeRequestSamples.
   size_t sampling_period_ = 0;                 // In requests. 0 samples none.

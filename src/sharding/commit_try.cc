@@ -16,6 +16,8 @@ namespace {
 
 constexpr size_t kMaxRequestPartBytes = size_t{2} << 20;
 constexpr size_t kMaxPreparesPerShard = 8;
+// Cuts leave a gap for the locks, but a try misses every gap if its requests take longer.
+constexpr int kOverdueConflictCount = 4;
 
 // Calls `function` for all shares at once.
 Task<Status> VisitShares(Runtime& runtime, ShareMap& shares,
@@ -71,15 +73,18 @@ Cord ExtractPayload(const Cord& payload, pb::ShardRequest::Prepare& prepare) {
 Task<Status> CommitTry::LockShares(TimePoint deadline) {
   Backoff backoff(runtime_, 1ms, 20ms);
   std::optional<ShardId> conflict;
+  int conflict_count = 0;
   do {
     DEED_CO_ASSIGN_OR_RETURN(conflict, co_await LockOnce(conflict, deadline));
     if (!conflict) {
       co_return Status();
     }
     Abort();
+    ++conflict_count;
     // Shared locks may overlap without end, so the try queues behind them in all its shards.
     for (auto& [shard, share] : shares_) {
       share.expected_versions.clear();
+      share.lock.set_is_overdue(conflict_count >= kOverdueConflictCount);
       if (has_met_shared_lock_ && share.lock.mode() == pb::ShardRequest::NAMES) {
         share.lock.set_mode(pb::ShardRequest::BULK);
         share.lock.mutable_scope()->clear_shared_names();

@@ -11,6 +11,7 @@
 #include "base/names.h"
 #include "format/shard_name.h"
 #include "leader/catalog_maintainer.h"
+#include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "sharding/reshard.h"
 #include "sharding/shard_placement.h"
@@ -36,6 +37,18 @@ uint32_t GetPermittedShardCount(const ShardLeader& shard) {
   return count == 0 ? kMaxShardCount : count;
 }
 
+SplitProposal CreateProposal(const ShardLeader& shard, const ShardPlan& plan) {
+  SplitProposal proposal{.generation = GetCurrentGeneration(shard.control().map()), .plan = {}};
+  proposal.plan.set_shard_count(plan.shard_count);
+  proposal.plan.set_leader_capacity(plan.leader_capacity);
+  proposal.plan.set_load(plan.load);
+  return proposal;
+}
+
+ShardId GetSibling(const ShardLeader& shard, uint32_t number) {
+  return ShardId(GetShardName(GetNamespaceOfShard(shard.namespace_name()), number));
+}
+
 }  // namespace
 
 Task<> Resharder::Run() {
@@ -58,7 +71,13 @@ Task<> Resharder::Run() {
     }
     const LeaderUsage usage = MeasureUsage(led_load, interval);
     for (const auto& [shard, load] : loads) {
-      if (const std::optional<ShardPlan> plan = ChoosePlan(*shard, load, usage)) {
+      const ShardControl& control = shard->control();
+      if (!control.IsInGeneration(GetCurrentGeneration(control.map()))) {
+        policies_.erase(shard->id());
+        if (std::optional<SplitProposal> proposal = shard->load().TakeSplitProposal()) {
+          changes.Spawn(RepeatAbandonedSplit(shard, *std::move(proposal)));
+        }
+      } else if (const std::optional<ShardPlan> plan = ChoosePlan(*shard, load, usage)) {
         changing_shards_.insert(shard->id());
         changes.Spawn(shard->control().IsFirstShard() ? ChangeShardCount(session, shard, *plan)
                                                       : ProposeSplit(shard, *plan));
@@ -108,8 +127,7 @@ std::optional<ShardPlan> Resharder::ChoosePlan(ShardLeader& shard, ShardLoad loa
   const uint32_t count = GetShardCount(map, GetCurrentGeneration(map));
   const bool is_first = shard.control().IsFirstShard();
   // A fixed split_load is compared with the mean of the shards, which the first one knows.
-  if (!shard.control().IsInGeneration(GetCurrentGeneration(map)) ||
-      shard.control().IsResharding() ||
+  if (shard.control().IsResharding() ||
       (!is_first &&
        (options_.split_load > 0 || IsChangeIncomplete(map) || count >= GetMaxShardCount(shard)))) {
     policies_.erase(shard.id());
@@ -119,6 +137,9 @@ std::optional<ShardPlan> Resharder::ChoosePlan(ShardLeader& shard, ShardLoad loa
     return ShardPlan{.shard_count = GetPermittedShardCount(shard),
                      .leader_capacity = map.leader_capacity(),
                      .reason = "the properties limit its shards"};
+  }
+  if (const std::optional<ShardPlan> plan = is_first ? TakeProposedPlan(shard) : std::nullopt) {
+    return plan;
   }
   const auto entry = policies_.find(shard.id());
   const bool is_watched = entry != policies_.end() && entry->second.HasRecentLoad();
@@ -139,42 +160,64 @@ std::optional<ShardPlan> Resharder::ChoosePlan(ShardLeader& shard, ShardLoad loa
   const std::optional<ShardPlan> plan = policy.AddSample(
       load, usage, shard.load().TakeRequestSamples(shard.control().shard_key_delimiter()),
       GetMaxShardCount(shard), now);
-  if (plan && plan->shard_count > count) {
-    return plan;
-  }
-  const std::optional<ShardPlan> proposed_plan = is_first ? TakeProposedPlan(shard) : std::nullopt;
-  return proposed_plan || !is_first ? proposed_plan : plan;
+  return is_first || (plan && plan->shard_count > count) ? plan : std::nullopt;
 }
 
 std::optional<ShardPlan> Resharder::TakeProposedPlan(ShardLeader& shard) const {
   const pb::ShardMap& map = shard.control().map();
-  const auto proposal = shard.load().TakeSplitProposal(GetCurrentGeneration(map));
-  if (!proposal) {
+  const std::optional<SplitProposal> proposal = shard.load().TakeSplitProposal();
+  if (!proposal || proposal->generation != GetCurrentGeneration(map)) {
     return std::nullopt;
   }
-  const uint32_t count = std::min(proposal->shard_count(), GetMaxShardCount(shard));
-  return count > GetShardCount(map, GetCurrentGeneration(map))
-             ? std::optional(ShardPlan{count, proposal->leader_capacity(), proposal->load(),
-                                       "another shard saturates its leader's thread or link"})
+  const pb::ShardRequest::SplitProposal& plan = proposal->plan;
+  const uint32_t count = std::min(plan.shard_count(), GetMaxShardCount(shard));
+  return count > GetShardCount(map, proposal->generation)
+             ? std::optional(ShardPlan{count, plan.leader_capacity(), plan.load(),
+                                       "the leader of another shard has proposed it"})
              : std::nullopt;
 }
 
 // A proposal that is lost is repeated after `min_split_interval`, by a new policy.
 Task<> Resharder::ProposeSplit(ShardLeaderPointer shard, ShardPlan plan) {
   runtime_.Count<"shard.split_proposals">();
-  const uint32_t generation = GetCurrentGeneration(shard->control().map());
-  const ShardId first(GetShardName(GetNamespaceOfShard(shard->namespace_name()),
-                                   GetShardNumbers(shard->control().map(), generation).front()));
-  PeerRequest request = CreateShardRequest(first, 0);
-  request.message.set_generation(generation);
-  pb::ShardRequest::SplitProposal& proposal =
-      *request.message.mutable_shard()->mutable_split_proposal();
-  proposal.set_shard_count(plan.shard_count);
-  proposal.set_leader_capacity(plan.leader_capacity);
-  proposal.set_load(plan.load);
-  std::ignore = co_await dependencies_.caller.Call(request, runtime_.GetTime() + kPlacementTimeout);
+  // The shards of a split namespace are numbered from 1.
+  std::ignore = co_await SendProposal(GetSibling(*shard, 1), CreateProposal(*shard, plan),
+                                      runtime_.GetTime() + kPlacementTimeout);
   changing_shards_.erase(shard->id());
   policies_.erase(shard->id());
+}
+
+// If the leader that runs a split fails, its successor would need seconds to measure the overload
+// again. So a new shard keeps the plan, and returns it unless the split has taken effect.
+Task<> Resharder::RepeatAbandonedSplit(ShardLeaderPointer new_shard, SplitProposal proposal) {
+  const TimePoint deadline = runtime_.GetTime() + kStepTimeout;
+  const ShardControl& control = new_shard->control();
+  // The placement of the other new shards precedes the locks.
+  const TimePoint max_lock_time = runtime_.GetTime() + 2 * kPlacementTimeout;
+  while (!control.IsResharding() && runtime_.GetTime() < max_lock_time) {
+    co_await new_shard->gate().WaitForChange(runtime_.GetTime(), max_lock_time);
+  }
+  while (control.IsResharding() && runtime_.GetTime() < deadline) {
+    co_await new_shard->gate().WaitForChange(runtime_.GetTime(), deadline);
+  }
+  if (own_log_.Find(new_shard->id()) == new_shard &&
+      GetCurrentGeneration(control.map()) <= proposal.generation) {
+    runtime_.Count<"shard.repeated_splits">();
+    std::ignore = co_await SendProposal(GetSibling(*new_shard, control.number() == 1 ? 0 : 1),
+                                        std::move(proposal), deadline);
+  }
+}
+
+Task<Status> Resharder::SendProposal(ShardId shard, SplitProposal proposal, TimePoint deadline) {
+  PeerRequest request = CreateShardRequest(shard, 0);
+  request.message.set_generation(proposal.generation);
+  *request.message.mutable_shard()->mutable_split_proposal() = std::move(proposal.plan);
+  Backoff backoff(runtime_);
+  Status status;
+  do {
+    status = (co_await dependencies_.caller.Call(request, deadline)).status();
+  } while (IsTransient(status.code()) && co_await backoff.Wait(deadline));
+  co_return status;
 }
 
 // The writes go on meanwhile.
@@ -193,7 +236,8 @@ Task<> Resharder::PlaceNewShards(const ShardLeader& shard, const ShardPlan& plan
   const TimePoint deadline = runtime_.GetTime() + kPlacementTimeout;
   std::ignore =
       co_await RunInParallel(runtime_, new_shards.size(), kMaxShardCount, [&](size_t index) {
-        return dependencies_.caller.EstablishLeader(new_shards[index], deadline);
+        return index == 0 ? SendProposal(new_shards[0], CreateProposal(shard, plan), deadline)
+                          : dependencies_.caller.EstablishLeader(new_shards[index], deadline);
       });
 }
 
@@ -202,6 +246,7 @@ Task<> Resharder::ChangeShardCount(SessionPointer session, ShardLeaderPointer sh
   const absl::Cleanup on_end = [&] {
     changing_shards_.erase(shard->id());
     policies_.erase(shard->id());
+    shard->load().TakeSplitProposal();  // Otherwise a split that fails would repeat for ever.
   };
   const uint32_t new_count = plan.shard_count;
   const std::string name = QuoteText(GetNamespaceOfShard(shard->namespace_name()));

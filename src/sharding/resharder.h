@@ -39,6 +39,8 @@ class Resharder {
   std::optional<ShardPlan> ChoosePlan(ShardLeader& shard, ShardLoad load, LeaderUsage usage);
   std::optional<ShardPlan> TakeProposedPlan(ShardLeader& shard) const;
   Task<> ProposeSplit(ShardLeaderPointer shard, ShardPlan plan);
+  Task<> RepeatAbandonedSplit(ShardLeaderPointer new_shard, SplitProposal proposal);
+  Task<Status> SendProposal(ShardId shard, SplitProposal proposal, TimePoint deadline);
   Task<> PlaceNewShards(const ShardLeader& shard, const ShardPlan& plan);
   Task<> ChangeShardCount(SessionPointer session, ShardLeaderPointer shard, ShardPlan plan);
 

@@ -116,6 +116,18 @@ TEST_F(StarvationTest, ViewsDoNotStarveWrites) {
   }
 }
 
+// The requests of a try then take longer than the gap between two batches of cuts.
+TEST_F(StarvationTest, ViewsDoNotStarveATransactionInASlowNetwork) {
+  Split();
+  for (sim::SimNode* node : nodes) {
+    StartTraffic(*node, 40ms, OpenView);
+  }
+  cluster.network().SetOptions({.min_latency = 1ms, .max_latency = 120ms});
+  for (sim::SimNode* node : nodes) {
+    ExpectSuccess(*node, CloneIntoShards(*node, "from " + node->address()), 6s);
+  }
+}
+
 TEST_F(UnsplitStarvationTest, RenamesDoNotStarveADropOrASnapshot) {
   StartTraffic(*nodes[1], 25ms, RenameIntoTable);
   ExpectSuccess(*nodes[0], CommitMutations(*nodes[0], {Drop{"t", "p"}}), 3s);
