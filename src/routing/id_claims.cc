@@ -74,7 +74,10 @@ Task<Result<pb::Reply>> IdClaims::FindOwnReceipt(const Denial& denial, TimePoint
   return reader_.FindOutcome(home_, operation_.operation_id(), deadline);
 }
 
-void IdClaims::ReportClaimInHomeAsReuse(pb::Reply& reply) const {
+void IdClaims::ObserveHomeReply(pb::Reply& reply) {
+  if (reply.code() == pb::Reply::NO_RECEIPT) {
+    RequireHomeFence();
+  }
   if (reply.receipt().refusal() == pb::Receipt::ABORTED &&
       reply.receipt().mutation_digest() == operation_.mutation_digest()) {
     runtime_.Count<"node.claims_in_own_home">();

@@ -58,9 +58,10 @@ class IdClaims {
   // BELOW_HORIZON reply.
   Task<Result<pb::Reply>> AnswerDeniedOperation(Denial denial, TimePoint deadline);
 
-  // `reply` is from the home shard. Only a rejected use of the id logs the operation's own claim
-  // there (S110), and that stops both uses. Such a reply is changed to report the reuse.
-  void ReportClaimInHomeAsReuse(pb::Reply& reply) const;
+  // `reply` is from the home shard. NO_RECEIPT calls RequireHomeFence. Only a rejected use of the
+  // id logs the operation's own claim there (S110), and that stops both uses. Such a reply is
+  // changed to report the reuse.
+  void ObserveHomeReply(pb::Reply& reply);
 
  private:
   using Key = std::pair<std::string, uint32_t>;  // A namespace, and the generation of the id there.

@@ -22,13 +22,10 @@ void AttachContent(const StagedContent& staged, pb::Mutation& mutation, Cord& pa
   payload.Append(staged.inline_bytes);
 }
 
-SubmittedUploads::OperationKey CreateOperationKey(const std::string& home,
-                                                  const pb::Operation& operation) {
-  return {home, operation.operation_id(), operation.mutation_digest(), operation.content_digest()};
-}
-
-bool MatchesOperation(const pb::Receipt& receipt, const pb::Operation& operation) {
-  return MatchesDigests(receipt, operation.mutation_digest(), operation.content_digest());
+// Returns true if the home has committed or refused the operation by its mutations.
+bool IsExecuted(const pb::Reply& reply) {
+  return reply.code() == pb::Reply::OK && reply.receipt().has_slot() &&
+         reply.receipt().refusal() != pb::Receipt::ABORTED;
 }
 
 void MarkDiscardedUploads(const std::vector<Upload>& uploads, const pb::Operation& operation) {
@@ -65,21 +62,14 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
   DEED_CHECK(!transaction.operation.mutations().empty());
   Call call{transaction.home, transaction.uploads, id, deadline};
   PeerRequest& request = call.submission.request;
-  request.message.set_namespace_name(call.home);
-  pb::Operation& operation = *request.message.mutable_execute();
-  operation = std::move(transaction.operation);
-  operation.set_owner(identity_.server_id);
-  if (operation.principal().empty()) {
-    operation.set_principal("node:" + identity_.server_id);
-  }
+  const pb::Operation& operation = *request.message.mutable_execute() =
+      std::move(transaction.operation);
   request.caller = transaction.caller;
   call.submission.trace = transaction.trace;
-  call.SetId(may_replace_id ? AlignIdWithOperation(id, call.home, operation,
-                                                   GetShardKeyDelimiter(maps_.Get(call.home)))
-                            : id);
+  AddIdentity(call, may_replace_id);
   if (const Status status = co_await AttachUploads(call.submission, call.uploads, deadline);
       !status.ok()) {
-    submitted_uploads_.RecordSubmission(call.uploads, CreateOperationKey(call.home, operation));
+    submitted_uploads_.RecordSubmission(call.uploads, call.CreateKey());
     co_return MakeUnresolvedOutcome(id, call.home, pool_.controller->AddRepeatedError(status));
   }
   if (operation.ByteSizeLong() + request.payload.size() > kMaxOperationBytes) {
@@ -97,24 +87,31 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
   request.message.set_offered_load(static_cast<float>(admission_.demand().RecordArrival(
       call.home, GetDivisibleLoad(request, id), runtime_.GetTime())));
 
-  Result<pb::Reply> reply = co_await Execute(call);
-  // The only copy of the operation was not executed, and nobody else knows its id.
-  if (reply.ok() && reply->code() == pb::Reply::BELOW_HORIZON && may_replace_id &&
-      call.submission.try_count == 1) {
-    const OperationId next = CreateOperationId();
-    const uint64_t timestamp_ms = std::max(next.GetTimestampMs(), reply->horizon_ms());
-    call.SetId(AlignIdWithOperation(OperationId::Create(timestamp_ms, next.bytes), call.home,
-                                    operation, GetShardKeyDelimiter(maps_.Get(call.home))));
-    reply = co_await Execute(call);
-  }
-  if (reply.ok() && !reply->receipt().has_slot()) {
-    reply = co_await reader_.AddLiveParts(call.home, operation, *std::move(reply), deadline);
+  Result<pb::Reply> reply = co_await SendToHome(call);
+  if (reply.ok() && !IsExecuted(*reply)) {
+    reply = co_await SettleUnexecuted(call, *std::move(reply), may_replace_id);
   }
   if (!reply.ok()) {
     const Status error = AddStoreError(reply.status(), call.submission.leader_store_error);
     co_return MakeUnresolvedOutcome(id, call.home, pool_.controller->AddRepeatedError(error));
   }
   co_return ConvertReply(call, *reply);
+}
+
+void Submitter::AddIdentity(Call& call, bool may_replace_id) {
+  pb::Request& message = call.submission.request.message;
+  message.set_namespace_name(call.home);
+  pb::Operation& operation = *message.mutable_execute();
+  operation.set_owner(identity_.server_id);
+  if (operation.principal().empty()) {
+    operation.set_principal("node:" + identity_.server_id);
+  }
+  call.SetId(may_replace_id ? AlignId(call, call.id) : call.id);
+}
+
+OperationId Submitter::AlignId(const Call& call, const OperationId& id) const {
+  return AlignIdWithOperation(id, call.home, call.operation(),
+                              GetShardKeyDelimiter(maps_.Get(call.home)));
 }
 
 Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
@@ -144,29 +141,16 @@ Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<
   co_return Status();
 }
 
-// Returns an OK or BELOW_HORIZON reply.
-Task<Result<pb::Reply>> Submitter::Execute(Call& call) {
+Task<Result<pb::Reply>> Submitter::SendToHome(Call& call) {
   const pb::Operation& operation = call.operation();
   if (call.has_blobs) {
-    submitted_uploads_.RecordSubmission(call.uploads, CreateOperationKey(call.home, operation));
+    submitted_uploads_.RecordSubmission(call.uploads, call.CreateKey());
   }
   IdClaims claims({runtime_, maps_, sender_, reader_, &fences_}, call.home, operation,
                   GetMutatedNamespaces(operation));
   const auto run_try = [&] { return RunTry(call, claims); };
-  DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,
-                           co_await router_.RepeatUntilAnswered(
-                               std::ref(run_try), Backoff(runtime_, 1ms, 250ms), call.deadline));
-  // S45: the home's refusal is one of several, and a wait or an abort reports that of the first.
-  if (reply.receipt().refusal() == pb::Receipt::ABORTED &&
-      MatchesOperation(reply.receipt(), operation) &&
-      HasSeveralHomes(maps_.Get(call.home), operation.operation_id())) {
-    DEED_CO_ASSIGN_OR_RETURN(reply,
-                             co_await sender_.AbortInAllHomes(call.home, operation, call.deadline));
-  }
-  if (reply.code() == pb::Reply::BELOW_HORIZON) {
-    RecordHorizon(call, reply.horizon_ms());
-  }
-  co_return reply;
+  co_return co_await router_.RepeatUntilAnswered(std::ref(run_try), Backoff(runtime_, 1ms, 250ms),
+                                                 call.deadline);
 }
 
 Task<Result<pb::Reply>> Submitter::RunTry(Call& call, IdClaims& claims) {
@@ -187,40 +171,19 @@ Task<Result<pb::Reply>> Submitter::RunTry(Call& call, IdClaims& claims) {
   }
   Result<pb::Reply> reply = co_await sender_.SendOnce(call.submission, call.deadline);
   if (reply.ok()) {
-    claims.ReportClaimInHomeAsReuse(*reply);
+    claims.ObserveHomeReply(*reply);
   }
   if (!reply.ok() || reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
     co_return reply;
-  }
-  if (reply->code() == pb::Reply::NO_RECEIPT) {
-    claims.RequireHomeFence();
   }
   runtime_.Count<"node.resubmissions">();
   co_return MakeError(StatusCode::kUnavailable, "the leader answered {}",
                       pb::Reply::Code_Name(reply->code()));
 }
 
-void Submitter::RecordHorizon(const Call& call, uint64_t horizon_ms) {
-  runtime_.Count<"node.operations_below_horizon">();
-  if (call.has_blobs && call.submission.try_count == 1) {  // The only try was not executed.
-    submitted_uploads_.RemoveSubmission(call.uploads,
-                                        CreateOperationKey(call.home, call.operation()));
-  }
-  // An id at the horizon itself would fall below it with the horizon's next step. An id that is
-  // ahead of both clocks would spread a wrong horizon to other namespaces.
-  // The horizon may lag by more than the retention period, so a clock below it yields to the
-  // store's.
-  const uint64_t timestamp_ms = runtime_.GetWallTimeMs() < horizon_ms
-                                    ? UINT64_MAX
-                                    : horizon_ms + settings_.receipt_retention_ms();
-  min_timestamp_ms_ =
-      std::max(min_timestamp_ms_.load(), std::min(timestamp_ms, pool_.clocks.GetMaxTimeMs()));
-}
-
 Result<Outcome> Submitter::ConvertReply(const Call& call, const pb::Reply& reply) {
-  if (!MatchesOperation(reply.receipt(), call.operation())) {
-    submitted_uploads_.RecordFinalOutcome(
-        call.uploads, CreateOperationKey(call.home, call.operation()), /*is_committed=*/false);
+  if (!call.MatchesReceipt(reply.receipt())) {
+    submitted_uploads_.RecordFinalOutcome(call.uploads, call.CreateKey(), /*is_committed=*/false);
     return MakeError(StatusCode::kOperationIdReused,
                      "operation id {} was already used with other mutations or content",
                      call.id.ToString());
@@ -228,8 +191,7 @@ Result<Outcome> Submitter::ConvertReply(const Call& call, const pb::Reply& reply
   Outcome outcome = DecodeOutcome(pool_.guard->pool_id(), call.id, call.home, reply);
   outcome.shard_key_delimiter = GetShardKeyDelimiter(maps_.Get(call.home));
   if (call.has_blobs && outcome.kind != OutcomeKind::kUnresolved) {
-    submitted_uploads_.RecordFinalOutcome(call.uploads,
-                                          CreateOperationKey(call.home, call.operation()),
+    submitted_uploads_.RecordFinalOutcome(call.uploads, call.CreateKey(),
                                           outcome.kind == OutcomeKind::kCommitted);
   }
   if (outcome.reason == Reason::kUploadLost) {
@@ -239,20 +201,6 @@ Result<Outcome> Submitter::ConvertReply(const Call& call, const pb::Reply& reply
     outcome.message = call.submission.content_error.message();
   }
   return outcome;
-}
-
-// S111. The library of an earlier release accepted any 16 bytes as an id, so a stored receipt may
-// have one that only looks aligned. Its retry must not be told that nothing has changed.
-Task<Result<Outcome>> Submitter::RejectIdOfOtherHome(const Call& call) {
-  const Result<pb::Reply> reply =
-      co_await reader_.FindOutcome(call.home, call.operation().operation_id(), call.deadline);
-  if (!reply.ok()) {
-    co_return MakeUnresolvedOutcome(call.id, call.home, reply.status());
-  }
-  if (reply->receipt().has_slot() && !reply->receipt().has_claim()) {
-    co_return ConvertReply(call, *reply);
-  }
-  co_return MakeOtherHomeError(call.id, call.home);
 }
 
 }  // namespace deed

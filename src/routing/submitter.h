@@ -8,11 +8,15 @@
 #include "routing/id_claims.h"
 #include "routing/operation_encoding.h"
 #include "routing/operation_sender.h"
+#include "routing/outcome_decoding.h"
 #include "routing/submitted_uploads.h"
 
 namespace deed {
 
 // The caller's side of operations: sends each to the leader of its home until a receipt answers it.
+//
+// A publish passes Submitter::Submit, OperationSender::SendOnce and Router::Forward. At its leader,
+// it passes PeerService::ServePeer, Executor::Execute and LogSession::AppendOperation.
 class Submitter {
  public:
   Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
@@ -34,6 +38,13 @@ class Submitter {
   // The state of one Submit.
   struct Call {
     const pb::Operation& operation() const { return submission.request.message.execute(); }
+    SubmittedUploads::OperationKey CreateKey() const {
+      return {home, operation().operation_id(), operation().mutation_digest(),
+              operation().content_digest()};
+    }
+    bool MatchesReceipt(const pb::Receipt& receipt) const {
+      return MatchesDigests(receipt, operation().mutation_digest(), operation().content_digest());
+    }
     void SetId(const OperationId& new_id) {
       id = new_id;
       submission.request.message.mutable_execute()->set_operation_id(
@@ -48,12 +59,20 @@ class Submitter {
     bool has_blobs = false;
   };
 
+  // Sets the home, the owner, the principal and the id of the operation.
+  void AddIdentity(Call& call, bool may_replace_id);
+  OperationId AlignId(const Call& call, const OperationId& id) const;
   Task<Status> AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
                              TimePoint deadline);
-  Task<Result<pb::Reply>> Execute(Call& call);
+  // Returns an OK or BELOW_HORIZON reply.
+  Task<Result<pb::Reply>> SendToHome(Call& call);
   Task<Result<pb::Reply>> RunTry(Call& call, IdClaims& claims);
-  void RecordHorizon(const Call& call, uint64_t horizon_ms);
   Result<Outcome> ConvertReply(const Call& call, const pb::Reply& reply);
+
+  // These are in unexecuted_operations.cc.
+  Task<Result<pb::Reply>> SettleUnexecuted(Call& call, pb::Reply reply, bool may_replace_id);
+  Task<Result<pb::Reply>> ConfirmRejection(Call& call, pb::Reply reply);
+  void RecordHorizon(const Call& call, uint64_t horizon_ms);
   Task<Result<Outcome>> RejectIdOfOtherHome(const Call& call);
 
   PoolAccess& pool_;
