@@ -33,6 +33,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "receipts.pml": [[]],
     "unloading.pml": [[]],
     "shard_commit.pml": [[]],
+    "combined_prepare.pml": [[]],
     "shard_cut.pml": [[]],
     "follower.pml": [[]],
     "min_revision.pml": [[]],

@@ -175,7 +175,7 @@ class Participant {
     // A try that may wait queues behind shared locks, so that new ones cannot starve it.
     NamespaceFence& fence = shard_->gate().fence();
     while ((!lock.is_within_namespace() && fence.IsActive(runtime_.GetTime())) ||
-           !shard_->gate().AdmitLock(runtime_.GetTime()) ||
+           (!lock.is_overdue() && !shard_->gate().AdmitLock(runtime_.GetTime())) ||
            control_.key_reservations().HasQueuedOperation(lock.scope(),
                                                           control_.shard_key_delimiter()) ||
            (lock.waits() ? control_.locks().FindWriter(lock.scope(), excludes)
