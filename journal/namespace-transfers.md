@@ -28,6 +28,25 @@ A snapshot still copies its manifests. Its parts need references of their own, a
 | fsck loads each namespace at its own instant | It detects a trace with one side of a transfer, and fails (S155) | Adjusting the counts: the runs of the transfer may be collected before the check has read the logs. |
 | The parts keep their commit times | A split namespace refuses the times before a transfer | Treating it as a split in the timeline: the view of a later drop would then stand for the times before the transfer too. |
 
+## Measurements
+
+One run each, with one server, empty parts with 120 bytes of attributes, and the `s3` model. Other work kept the machine's load average at about 50.
+The bytes are all uploads during the call. They depend on how many parts were resident, and not on the size of the table.
+
+| Parts | Rename to a new name | Rename back | Exchange | Uploads of each |
+|---|---|---|---|---|
+| 5,000 | 990 ms | 436 ms | 470 ms | 5 to 9 MB |
+| 100,000 | 796 ms | 583 ms | 531 ms | 10 to 15 MB |
+| 600,000, right after a flush | 759 ms | 333 ms | 289 ms | 29 to 42 KB |
+
+The first rename also binds the new namespace and `.deed-deleted`. An earlier run with 5,000 parts took 913 and 489 ms.
+In 32 of 76 seeds of `deed-sim --transfers`, which transfers every second or so, a check failed by S155.
+
+## A limit that a table could pass
+
+A put could state any sequence up to the limit. The next insert got a higher one, which no backup or restore could state, so one token could stop the backups of a pool.
+An independent tester found that. HTTP now accepts 2^53 and the library 2^60, and a transfer fails if its offset would reach 2^59.
+
 ## Deleted namespaces
 
 A listing read the properties of each name in `.deed-deleted`, since that part was committed before the deletion and never removed. Now the deletion's own transaction binds it, and the next creation removes it.

@@ -157,6 +157,7 @@ Task<Status> HandleTransaction(ApiRequest& request) {
                           QuoteText(upload_id));
     }
   }
+  DEED_CO_RETURN_IF_ERROR(CheckStatedSequences(mutations));
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, std::move(mutations)));
   for (const std::string& upload_id : upload_ids) {
     if (outcome.kind == OutcomeKind::kUnresolved) {

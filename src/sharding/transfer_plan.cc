@@ -5,9 +5,11 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/names.h"
 #include "catalog/mutated_namespaces.h"
 #include "catalog/shard_map.h"
 #include "catalog/version.h"
+#include "deed/limits.h"
 #include "format/shard_name.h"
 #include "sharding/run_handover.h"
 
@@ -111,6 +113,11 @@ Status PlanTransfers(const pb::Operation& operation, const NamespaceMaps& maps, 
     }
     const LockedNamespace source(source_name, maps, shares);
     const LockedNamespace target(target_name, maps, shares);
+    // Each exchange raises the indexes by their range, and a copy must be able to state them.
+    if (source.max_index + GetIndexOffset(source, target) > kMaxSequence / 2) {
+      return MakeError(StatusCode::kTooLarge, "the sequences of namespace {} would exceed {}",
+                       QuoteText(target_name), kMaxSequence / 2);
+    }
     DEED_RETURN_IF_ERROR(PlanDeparture(source, target, shares));
     PlanArrival(source, target, shares);
   }

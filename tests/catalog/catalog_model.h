@@ -19,6 +19,7 @@ struct ModelPart {
   uint64_t version_index = 0;
   std::string owner;
   ModelFiles files;
+  uint64_t sequence = version_index;
 };
 
 struct ModelNamespace {

@@ -143,7 +143,8 @@ class CatalogPropertyTest : public testing::TestWithParam<uint64_t> {
       for (const auto& [name, part] : state->parts()) {
         const pb::Part decoded = part->Decode();
         parts[decoded.name()] = {decoded.version().index(), decoded.owner(),
-                                 DecodeModelFiles(decoded.content())};
+                                 DecodeModelFiles(decoded.content()),
+                                 part->GetFields().GetSequence()};
       }
       ASSERT_TRUE(parts == model_.namespaces[namespace_name].parts) << namespace_name;
     }

@@ -2,7 +2,7 @@
 #include <fmt/core.h>
 
 #include "catalog/version.h"
-#include "fsck/fsck.h"
+#include "deed/limits.h"
 #include "node/node_components.h"
 #include "service/restore.h"
 #include "tests/node/cluster_fixture.h"
@@ -135,6 +135,22 @@ TEST_F(TransferTest, RepeatedExchangesDoNotDoubleTheIndexes) {
   }
   EXPECT_LT(ParseVersionIndex(ListInfos("a").front().version), 100 * 1000);
   EXPECT_EQ(ReadContent({"a", "p7"}), "ap7");
+}
+
+TEST_F(TransferTest, ExchangesEndBeforeNoCopyCouldStateTheSequences) {
+  StartNodes();
+  FillTable("a", 1);
+  FillTable("b", 1);
+  ASSERT_THAT(Commit(GetNode(), {{Put{.namespace_name = "a",
+                                      .name = "large",
+                                      .is_empty = true,
+                                      .sequence = kMaxSequence / 3}}}),
+              IsCommitted());
+  ASSERT_THAT(Commit(GetNode(), {{ExchangeNamespaces{"a", "b"}}}), IsCommitted());
+  const Outcome outcome = Commit(GetNode(), {{ExchangeNamespaces{"a", "b"}}});
+  EXPECT_EQ(outcome.kind, OutcomeKind::kUnresolved);
+  EXPECT_THAT(outcome.message, ::testing::HasSubstr("would exceed"));
+  EXPECT_THAT(Publish(GetNode(), "b", "later"), IsCommitted());
 }
 
 TEST_F(TransferTest, ASplitTableIsExchangedUnderLoad) {

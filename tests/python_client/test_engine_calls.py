@@ -91,7 +91,7 @@ def test_a_deleted_namespace_refuses_parts_until_its_restore(client, namespace):
         (deed.Remove(".deed-deleted", "t"), "internal"),
         (deed.RenameNamespace("t", "t"), "differ"),
         (deed.ExchangeNamespaces("t", ".deed-deleted"), "internal"),
-        (deed.Put("t", "p", None, sequence=1 << 61), "sequence"),
+        (deed.Put("t", "p", None, sequence=(1 << 53) + 1), "sequence"),
         (deed.Put(".deed-deleted", "t", None, overwrite=True), "internal"),
         (deed.Put("t", "p", None, ttl_ms=1 << 62), "ttl_ms"),
         (deed.Put("t", "p", None, ttl_ms=-1), "ttl_ms"),
@@ -122,6 +122,16 @@ def test_a_table_is_renamed_and_exchanged(cluster, client, namespace):
     cluster.run_deed("rename-namespace", new_name, namespace)
     assert_is_table(client, namespace)
     assert list(client.list_namespaces(prefix=namespace)) == [namespace, other_name]
+
+
+def test_a_table_above_the_greatest_stated_sequence_can_be_restored(client, namespace):
+    expect_committed(client.commit([deed.Put(namespace, "first", None, sequence=1 << 53)]))
+    expect_committed(client.commit([deed.Put(namespace, "second", None)]))
+    expected = [part.sequence for part in client.list_parts(namespace)]
+    assert expected[1] > expected[0] == 1 << 53
+    drop = expect_committed(client.commit([deed.Drop(namespace)]))
+    client.restore(namespace, namespace, before=drop.operation_id)
+    assert [part.sequence for part in client.list_parts(namespace)] == expected
 
 
 def test_an_id_is_aligned_with_the_shard_key():
