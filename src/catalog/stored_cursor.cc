@@ -1,5 +1,7 @@
 #include "catalog/stored_cursor.h"
 
+#include <cmath>
+
 #include "sorted/bloom_filter.h"
 
 namespace deed {
@@ -94,7 +96,9 @@ StoredCursor::StoredCursor(std::vector<CatalogTier> tiers, size_t section, std::
       blocks_(blocks),
       merged_(CreateInputs(section)) {}
 
-// With random names, a scan passes each tier at a rate that is proportional to its size.
+// With random names, a page passes each tier at a rate that is proportional to its size. A scan of
+// all names waits for each tier's reads separately. The square root minimizes the number of these
+// waits for a given memory.
 std::vector<EntryCursor*> StoredCursor::CreateInputs(size_t section) {
   double total_bytes = 1;
   for (const CatalogTier& tier : tiers_) {
@@ -102,8 +106,9 @@ std::vector<EntryCursor*> StoredCursor::CreateInputs(size_t section) {
   }
   std::vector<EntryCursor*> inputs;
   for (const CatalogTier& tier : tiers_) {
+    const double share = static_cast<double>(tier.size_bytes) / total_bytes;
     const CatalogTierSource::ReadAhead read_ahead{
-        section, static_cast<double>(tier.size_bytes) / total_bytes, end_name_};
+        section, blocks_.is_for_scan() ? std::sqrt(share) : share, end_name_};
     CatalogTierSource& source = sources_.emplace_back(tier.runs, blocks_, read_ahead);
     inputs.push_back(&cursors_.emplace_back(source, section, end_name_));
   }

@@ -31,8 +31,16 @@ constexpr Duration kMemberListTimeout = 2s;
 // Each try avoids the receivers that the one before found to be down or draining.
 constexpr int kMaxFailedEvacuationCount = 3;
 
+// Each publish needs the indexes of the runs, which are up to twice as large in memory.
 uint64_t GetStateBytes(const ShardLeader& shard) {
-  return shard.state().part_table().serialized_bytes();
+  const PartTable& table = shard.state().part_table();
+  uint64_t size_bytes = table.serialized_bytes();
+  for (const CatalogTier& tier : table.runs().tiers()) {
+    for (const CatalogRunPointer& run : tier.runs) {
+      size_bytes += 2 * run->index_size();
+    }
+  }
+  return size_bytes;
 }
 
 bool IsChangeSignificant(double previous, double current) {

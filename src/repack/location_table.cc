@@ -184,7 +184,7 @@ void LocationTable::ApplyChange(const ShardLeader& shard, const Change& change) 
     }
   }
   for (const PartPointer& part : change.added) {
-    AddPart(*entry, part, SpanChange::Cause::kRecord);
+    AddPart(*entry, part, SpanChange::Cause::kRecord, change.header.is_relocation());
   }
   const pb::CatalogEdit& edit = change.header.catalog_edit();
   entry->is_outdated = !edit.last_name().empty() && !edit.evicts_parts();
@@ -197,7 +197,8 @@ void LocationTable::ReportChange(const SerializedPart& part, SpanChange change) 
   on_change_(change);
 }
 
-void LocationTable::AddPart(Namespace& entry, const PartPointer& part, SpanChange::Cause cause) {
+void LocationTable::AddPart(Namespace& entry, const PartPointer& part, SpanChange::Cause cause,
+                            bool is_relocation) {
   if (IsControlName(part->name())) {  // Its spans are catalog runs.
     return;
   }
@@ -212,6 +213,10 @@ void LocationTable::AddPart(Namespace& entry, const PartPointer& part, SpanChang
     if (is_new) {
       object->second.serial = ++last_serial_;
       object_order_.emplace_hint(object_order_.end(), last_serial_, span.object_id);
+      // Only a repack gives a span of a bound part a write time after its commit.
+      if (is_relocation && span.write_time_ms > part->GetFields().commit_time_ms) {
+        relocation_serials_.insert(last_serial_);
+      }
     }
     if (object->second.parts.try_emplace({GetPartKey(*part), shard.namespace_name()}, part)
             .second) {
@@ -242,7 +247,7 @@ void LocationTable::RemovePart(Namespace& entry, const PartPointer& part, bool l
     --entry.reference_count;
     object->second.removed_bytes += garbage_bytes;
     if (object->second.parts.empty()) {
-      object_order_.erase(object->second.serial);
+      ForgetSerial(object->second.serial);
       objects_.erase(object);
     }
     ReportChange(*part, {span});
@@ -267,13 +272,20 @@ void LocationTable::EraseReferences(const std::string& object_id,
     return true;
   });
   if (parts.empty()) {
-    object_order_.erase(objects_.extract(object_id).mapped().serial);
+    ForgetSerial(objects_.extract(object_id).mapped().serial);
   }
+}
+
+void LocationTable::ForgetSerial(uint64_t serial) {
+  object_order_.erase(serial);
+  relocation_serials_.erase(serial);
 }
 
 void LocationTable::EvictObjects() {
   while (size_bytes_ > limit_bytes_) {
-    const std::string object_id = object_order_.begin()->second;
+    const std::string object_id = relocation_serials_.empty()
+                                      ? object_order_.begin()->second
+                                      : object_order_.at(*relocation_serials_.begin());
     const auto object = objects_.find(object_id);
     runtime_.Count<"repack.evicted_objects">();
     const uint64_t garbage_bytes = object->second.removed_bytes / object->second.parts.size();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
@@ -33,7 +34,8 @@ struct SpanChange {
 bool IsZonalSegment(std::string_view object_id);
 
 // Maps segments and packs to the parts of one LogSession that have a span in them. Its memory is
-// bounded, so it evicts the oldest objects. Only a scan finds the parts that it does not track.
+// bounded, so it evicts objects: first the packs of relocations, whose parts live longest, and then
+// the oldest. Only a scan finds the parts that it does not track.
 class LocationTable {
  public:
   using ChangeHandler = std::function<void(const SpanChange&)>;
@@ -92,10 +94,12 @@ class LocationTable {
   Task<Status> AddNamespace(Namespace& entry);
   Task<> RemoveNamespaces();
   void ApplyChange(const ShardLeader& shard, const Change& change);
-  void AddPart(Namespace& entry, const PartPointer& part, SpanChange::Cause cause);
+  void AddPart(Namespace& entry, const PartPointer& part, SpanChange::Cause cause,
+               bool is_relocation = false);
   void RemovePart(Namespace& entry, const PartPointer& part, bool leaves_garbage);
   void ReportChange(const SerializedPart& part, SpanChange change);
   void EraseReferences(const std::string& object_id, absl::FunctionRef<bool(Namespace&)> is_erased);
+  void ForgetSerial(uint64_t serial);
   void EvictObjects();
   Task<> VisitObjects(std::function<void(const std::string&, const TrackedObject&)> visit);
 
@@ -108,6 +112,7 @@ class LocationTable {
   std::map<std::string, Namespace, std::less<>> namespaces_;
   absl::flat_hash_map<std::string, TrackedObject> objects_;  // By encoded object id.
   absl::btree_map<uint64_t, std::string> object_order_;      // Their ids, by serial.
+  absl::btree_set<uint64_t> relocation_serials_;
   uint64_t last_serial_ = 0;
 };
 
