@@ -2,10 +2,20 @@
 
 #include <algorithm>
 
+#include "format/change.h"
 #include "format/keys.h"
 #include "sim/stored_message.h"
 
 namespace deed::sim {
+namespace {
+
+pb::Segment DecodeExpandedSegment(const Cord& body) {
+  pb::Segment segment = DecodeOrAbort<pb::Segment>(body);
+  DEED_CHECK(ExpandSpanMappings(segment).ok());
+  return segment;
+}
+
+}  // namespace
 
 bool LogModel::RequiresCheckpoint(uint64_t number) const {
   const auto required = required_checkpoints.find(head.checkpoint_number());
@@ -45,11 +55,11 @@ void StoreOracle::ObserveSegment(const ObjectId& id, const AppliedChange& change
   if (change.key == id.ToCopyKey()) {
     return;
   }
-  pb::Segment segment = DecodeOrAbort<pb::Segment>(change.body);
+  pb::Segment segment = DecodeExpandedSegment(change.body);
   for (const pb::Segment::Copy& copy : segment.copies()) {
     if (copy.sequence() >= log.position && !log.is_sealed) {
       log.pending_copies[copy.sequence()] =
-          DecodeOrAbort<pb::Segment>(change.body.Subcord(copy.offset(), copy.size()));
+          DecodeExpandedSegment(change.body.Subcord(copy.offset(), copy.size()));
     }
   }
   ObserveSlot(id, std::move(segment));

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "deed/status.h"
 #include "format/records.pb.h"
 #include "format/serialized_part.h"
 #include "format/shards.pb.h"
@@ -22,7 +23,11 @@ struct Change {
   std::vector<PartPointer> flushed = {};
 };
 
-// Appends `change` as an embedded pb::Change.
+// Appends `change` as an embedded pb::Change. A part whose relocation changes only its spans gets a
+// span mapping, so that its manifest is stored once.
 void AppendField(int field_number, const Change& change, std::string& output);
+
+// Replaces the span mappings of a parsed segment by added parts. Fails with kCorrupt.
+Status ExpandSpanMappings(pb::Segment& segment);
 
 }  // namespace deed

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "format/change.h"
 #include "format/compression.h"
 #include "format/size_limits.h"
 #include "log/segment.h"
@@ -97,6 +98,7 @@ void CheckpointBuilder::FoldSegment(Cord bytes) {
   google::protobuf::Arena arena;
   pb::Segment& segment = *google::protobuf::Arena::CreateMessage<pb::Segment>(&arena);
   DEED_CHECK(ParseMessage(ToStdView(bytes.Flatten()), segment).ok());
+  DEED_CHECK(ExpandSpanMappings(segment).ok());
   folded_bytes_ += bytes.size();
   references_.AddSegment(segment);
   holds_.AddAll(segment.hold_deltas());

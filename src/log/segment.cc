@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/change.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -45,6 +46,9 @@ Result<std::shared_ptr<pb::Segment>> ParseSegment(const ObjectId& id,
   if (GetSegmentId(segment->slot()) != id) {
     return MakeError(StatusCode::kCorrupt, "{}: corrupt object: it holds the segment {}", key,
                      GetSegmentId(segment->slot()).ToKey());
+  }
+  if (const Status status = ExpandSpanMappings(*segment); !status.ok()) {
+    return AddContext(status, key);
   }
   return segment;
 }
