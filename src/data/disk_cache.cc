@@ -8,6 +8,7 @@
 #include "attempt/register.h"
 #include "base/errors.h"
 #include "base/logging.h"
+#include "catalog/manifest.h"
 #include "data/cached_blocks.h"
 #include "format/collector.pb.h"
 #include "format/keys.h"
@@ -229,10 +230,10 @@ void DiskCache::InsertObject(const HashedObject& object) {
 }
 
 void DiskCache::InsertInlinePart(const pb::Content& content, const Cord& bytes) {
-  pb::FileList files;
-  DEED_CHECK(files.ParseFromString(content.files()));
+  const Result<pb::FileList> files = DecodeFiles(content);
+  DEED_CHECK(files.ok());
   BlockBatch batch{.bytes = bytes};
-  for (const pb::File& file : files.files()) {
+  for (const pb::File& file : files->files()) {
     for (const pb::Extent& extent : file.extents()) {
       const BlockRange range{CopyBytes<sizeof(Sha256Digest)>(extent.hash()), extent.size(), 0,
                              extent.size()};

@@ -82,6 +82,15 @@ def test_erasure_empties_the_directory(start_cluster, start_node, cache_director
             wait_until(lambda: not any(cache_directory.iterdir()))
 
 
+def test_inline_part_with_many_files_is_cached(start_cluster, start_node):
+    cluster = start_cluster(1, "--in-memory")
+    files = {f"column_{index}.bin": os.urandom(50) for index in range(40)}
+    with start_node(cluster) as node:
+        node.publish("table", "wide", files).expect(200)
+    with start_node(cluster) as node:
+        assert count_store_reads(node, "wide", files) == 0
+
+
 def test_second_node_waits_for_the_directory(start_cluster, start_node, tmp_path):
     cluster = start_cluster(1, "--in-memory")
     with contextlib.ExitStack() as stack:
