@@ -12,7 +12,7 @@ One event loop did all of a node's socket calls, TLS, hashing and parsing, so a 
 | The loop keeps polling, and hands each transfer and each decoding step to a thread | Chosen. `Stream` is the only place that changes for all three protocols, and each step decides anew. Polling is 1% of the loop's time. |
 
 The loop is busy while it and its I/O threads use 60% of a core. It hands over up to 16 jobs under one lock, and wakes one thread for each 16 unfinished jobs.
-A finished job interrupts the loop only if that sleeps.
+A finished job interrupts the loop only if that sleeps. [cold-wakeups.md](cold-wakeups.md) has the later changes.
 
 ## Results
 
