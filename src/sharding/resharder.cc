@@ -32,6 +32,12 @@ constexpr double kSubmissionLoad = 5;
 // namespace on an otherwise idle node.
 constexpr double kBackgroundLoad = 200;
 
+// A log is late if a commit takes a whole `load_interval`, which is four usual writes, and this
+// many times as long as a read, which a slow store delays too.
+constexpr int kLateLogReadFactor = 4;
+// With fewer bytes in flight, more links would not make the writes faster.
+constexpr size_t kMinLateLogBytes = size_t{2} << 20;
+
 uint32_t GetPermittedShardCount(const ShardLeader& shard) {
   const uint32_t count = shard.control().properties().max_shard_count();
   return count == 0 ? kMaxShardCount : count;
@@ -94,11 +100,32 @@ LeaderUsage Resharder::MeasureUsage(double led_load, Duration interval) {
       std::exchange(submission_count_, balancer_.policy().traffic().submission_count());
   const double submission_rate =
       static_cast<double>(submission_count_ - previous_count) * (1.0s / interval);
+  const bool is_log_late = SampleLogDelay();
   return {.has_standing_queue = scarcity_end_time_ > previous_end_time,
           // Throttling also slows large writes, and more logs would only add requests.
-          .are_uploads_delayed = pool_.controller->GetLinkState() == LinkState::kCongested &&
-                                 !pool_.controller->writes().IsLimited(),
+          .are_uploads_delayed =
+              (is_log_late || pool_.controller->GetLinkState() == LinkState::kCongested) &&
+              !pool_.controller->writes().IsLimited(),
           .total_load = led_load + kSubmissionLoad * submission_rate + kBackgroundLoad};
+}
+
+// The state of the link compares large writes with small ones, which a full link delays as well.
+// Between two bypasses, it may not turn congested although each commit takes several writes.
+bool Resharder::SampleLogDelay() {
+  const SessionPointer session = own_log_.GetSession();
+  late_log_samples_ <<= 1;
+  if (session != nullptr) {
+    const LogWriter& writer = session->writer();
+    const uint64_t position = writer.effective_position();
+    // A log that does not advance waits for the store, and not for its link.
+    late_log_samples_[0] =
+        position > effective_position_ && position < appended_position_ &&
+        writer.unproven_bytes() >= kMinLateLogBytes &&
+        kLateLogReadFactor * pool_.control_reads.latency.median() < tuning_.load_interval;
+    effective_position_ = position;
+    appended_position_ = writer.GetAppendedPosition();
+  }
+  return 2 * late_log_samples_.count() > late_log_samples_.size();
 }
 
 bool Resharder::IsSplitUrgent(ShardLeader& shard) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <set>
 
@@ -35,6 +36,8 @@ class Resharder {
   uint32_t GetMaxShardCount(const ShardLeader& shard) const;
   // `led_load` is the total of this node's shards in the last `interval`.
   LeaderUsage MeasureUsage(double led_load, Duration interval);
+  // Records whether the log is late now. Returns true if most recent samples were.
+  bool SampleLogDelay();
   // Returns the plan toward which the namespace of `shard` should take a step now, if any.
   std::optional<ShardPlan> ChoosePlan(ShardLeader& shard, ShardLoad load, LeaderUsage usage);
   std::optional<ShardPlan> TakeProposedPlan(ShardLeader& shard) const;
@@ -55,6 +58,9 @@ class Resharder {
   // At the start of the current interval.
   TimePoint scarcity_end_time_ = TimePoint::min();
   uint64_t submission_count_ = 0;
+  uint64_t effective_position_ = 0;
+  uint64_t appended_position_ = 0;
+  std::bitset<8> late_log_samples_;          // Of the latest intervals.
   std::map<ShardId, ShardPolicy> policies_;  // Of the busy and the split namespaces.
   std::set<ShardId> changing_shards_;
   std::map<ShardId, int> delay_factors_;  // Of the shards whose last step failed.

@@ -21,7 +21,7 @@ constexpr size_t kMinUrgentCallerCount = 4;
 // A longer queue on the way to the leader shows that its link is full.
 constexpr Duration kMaxArrivalDelay = 100ms;
 // So does a bypass by this fraction of the operations, which keeps that queue short.
-constexpr double kMaxBypassFraction = 0.25;
+constexpr double kMaxBypassFraction = 0.1;
 // A saturated leader counts as overloaded by these factors, also if it serves the whole load.
 constexpr double kSaturatedThreadOverload = 1.2;
 constexpr double kFullLinkOverload = 1.5;

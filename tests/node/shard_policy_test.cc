@@ -143,9 +143,9 @@ TEST_F(MeasuredPolicyTest, MergesAcrossShardsNeedMoreShardsAndGainNothingFromFew
 }
 
 TEST_F(MeasuredPolicyTest, ABypassDoesNotHideAFullLink) {
-  load_.bypass_fraction = 0.15;  // The outputs of merges.
+  load_.bypass_fraction = 0.05;
   EXPECT_FALSE(RunPolicy(1min));
-  load_.bypass_fraction = 0.35;
+  load_.bypass_fraction = 0.15;
   EXPECT_TRUE(RunPolicy(1s));
 }
 
