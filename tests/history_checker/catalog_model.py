@@ -49,6 +49,15 @@ def apply_mutations(state, mutations):
                 if key[0] == namespace
             }
             continue
+        if kind in ("rename_namespace", "exchange_namespaces"):  # No rename has a full target.
+            targets = {namespace: target[0], target[0]: namespace}
+            state = {
+                (targets.get(source, source), name): (
+                    part._replace(version=None) if source in targets else part
+                )
+                for (source, name), part in state.items()
+            }
+            continue
         sources = []
         for source in mutation.get(
             "sources", [] if kind == "put" and "if_version" not in mutation else [mutation]

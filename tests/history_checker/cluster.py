@@ -169,6 +169,9 @@ class Cluster:
             *("--peer-listen", f"127.0.0.1:{PEER_PORT + index}"),
             *self.options.node_options,
         )
+        if self.options.disk_cache:
+            command += ["--cache-directory", self.directory / f"cache{index}"]
+            command += ["--cache-directory-limit", "16MiB"]
         with open(self.directory / f"n{index}.log", "ab") as log:
             self.nodes[index] = subprocess.Popen(
                 command,

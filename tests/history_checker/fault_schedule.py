@@ -13,6 +13,7 @@ import time
 import urllib.request
 
 from _log import LogDeployment
+from cache_damage import damage_cache_files
 from cluster import API_PORT, ENDPOINT, FIRST_GROUP_ID, PEER_PORT, STORE_PORT, ZONAL_BUCKETS
 from network_cluster import run_script
 from store_damage import select_object, send_store_request
@@ -194,6 +195,28 @@ class FaultSchedule:
             for _ in range(6):
                 await pause_process(self.cluster.nodes[index], self.random.uniform(0.1, 0.7))
                 await asyncio.sleep(self.random.uniform(0.01, 0.3))
+
+    async def limit_cpu_time(self, indexes, duration_s):
+        """Lets each node run for 5 to 30% of the time, in slices of milliseconds, like a quota."""
+        end_time, share = time.time() + duration_s, self.random.uniform(0.05, 0.3)
+
+        async def throttle_process(process):
+            while time.time() < end_time:
+                period_s = random.uniform(0.03, 0.15)
+                await pause_process(process, period_s * (1 - share))
+                await asyncio.sleep(period_s * share)
+
+        with self.reserve_nodes(indexes):
+            await asyncio.gather(*(throttle_process(self.cluster.nodes[i]) for i in indexes))
+
+    async def inject_cpu_quota(self, index, duration_s):
+        await self.limit_cpu_time([index], duration_s * 2)
+
+    async def inject_cpu_quota_all(self, index, duration_s):
+        await self.limit_cpu_time([index, *self.get_free_others(index)], duration_s)
+
+    async def inject_cache_damage(self, index, duration_s):
+        await asyncio.to_thread(damage_cache_files, self.cluster.directory, index)
 
     async def inject_clock(self, index, duration_s):
         self.cluster.set_clock_offset(index, self.random.choice(self.options.clock_offsets))

@@ -9,7 +9,14 @@ from api_client import (
 from catalog_model import apply_mutations
 from min_revision_reads import start_reads_after_commit
 from operations import commit_mutations
-from recorder import UnsettledError, get_versions
+from recorder import COLUMN_PREFIX, UnsettledError, get_versions
+
+
+def count_pieces(part):
+    """Omits the columns of a wide part, so that such parts are concatenated too."""
+    return sum(
+        len(pieces) for path, pieces in part.files.items() if not path.startswith(COLUMN_PREFIX)
+    )
 
 
 class ModeledWriter:
@@ -107,7 +114,7 @@ class ModeledWriter:
             sources = [
                 key
                 for key in random.sample(keys, min(len(keys), 3))
-                if sum(map(len, state[key].files.values())) < 8
+                if count_pieces(state[key]) < 8
             ]
             if not sources:
                 return mutation | {"type": "remove"}
@@ -166,8 +173,10 @@ class ModeledWriter:
         )
         if not record["evidence"]:
             raise UnsettledError
+        # The versions of properties have empty names.
+        bound_parts = [part for part in outcome["parts"] or [] if part["name"]]
         if actual != refusal or (
-            not actual and [(part["namespace"], part["name"]) for part in outcome["parts"]] != bound
+            not actual and [(part["namespace"], part["name"]) for part in bound_parts] != bound
         ):
             self.recorder.report_violation(
                 "TX1",
@@ -195,7 +204,7 @@ class ModeledWriter:
         self.record_transition(
             record,
             {
-                key: part._replace(version=outcome["parts"][part.version]["version"])
+                key: part._replace(version=bound_parts[part.version]["version"])
                 if isinstance(part.version, int)
                 else part
                 for key, part in new_state.items()

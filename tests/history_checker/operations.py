@@ -112,8 +112,10 @@ class Operation(Transaction):
             self.id, {mutation["type"] for mutation in mutations}
         )
         self.record["home"] = home
+        self.possible_principals = set()
 
     async def send_try(self, node, timeout_s):
+        self.possible_principals.add(f"node:n{node}")
         if random.random() < self.options.command_fraction and not any(
             "files" in mutation or mutation["type"] == "drop" for mutation in self.mutations
         ):
@@ -144,6 +146,14 @@ class Operation(Transaction):
     def report_violation(self, promise, text, reply):
         self.recorder.report_violation(promise, text, self.record, reply)
 
+    def check_principal(self, reply):
+        """All outcomes name the same sender of a try. A command is a node with its own id."""
+        principal = reply.json.get("principal", "")
+        is_sender = principal in self.possible_principals or principal.startswith("node:cli-")
+        self.recorder.counts["compared principals"] += 1
+        if not is_sender or self.record.setdefault("principal", principal) != principal:
+            self.report_violation("AUD1", "an outcome has a wrong principal", reply)
+
     def check_final_outcome(self, kind, reply):
         record, evidence = self.record, reply.json.get("evidence")
         outcome = {name: reply.json.get(name) for name in OUTCOME_FIELDS}
@@ -154,6 +164,8 @@ class Operation(Transaction):
                 outcome["namespace"] = ""
             for part in outcome["parts"] or []:
                 part.pop("sequence", None)
+        elif evidence and outcome["outcome"] == "committed":
+            self.check_principal(reply)
         self.recorder.counts[f"final by {kind}"] += 1
         if record["outcome"] is None:
             record.update(outcome=outcome, end=reply.end, evidence=evidence)

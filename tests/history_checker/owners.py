@@ -1,6 +1,7 @@
 """Clients that are the only writers of a prefix or of whole namespaces."""
 
 import random
+import time
 
 from api_client import (
     get_size,
@@ -27,6 +28,7 @@ class Owner(RestoreChecks, GatewayChecks):
             self.take_snapshot: 0.15,
             self.check_old_revision: 1,
             self.check_feed_catch_up: 1,
+            self.check_log: 0.3,
         }
 
     async def run_client(self):
@@ -143,6 +145,28 @@ class TableOwner(Owner):
                     )
                     break
 
+    async def exchange_tables(self):
+        """Uses either one exchange or three renames."""
+        if not self.recorder.should_use_new_call(1):
+            return
+        first, second = random.sample(self.namespaces, 2)
+        spare = f"{first}_spare"
+        kind, pairs = random.choice(
+            [
+                ("exchange_namespaces", [(first, second)]),
+                ("rename_namespace", [(first, spare), (second, first), (spare, second)]),
+            ]
+        )
+        end_times = self.recorder.transfer_end_times
+        end_times[first] = end_times[second] = float("inf")
+        await self.commit_checked(
+            [
+                {"type": kind, "namespace": source, "to_namespace": target}
+                for source, target in pairs
+            ]
+        )
+        end_times[first] = end_times[second] = time.time()
+
     async def restore_later(self, record, namespace, prefix, expected):
         recorder = self.recorder
         await recorder.sleep_within_run(
@@ -180,6 +204,7 @@ class TableOwner(Owner):
     def get_actions(self):
         return super().get_actions() | {
             self.commit_bulk_transaction: 4,
+            self.exchange_tables: self.recorder.options.exchange_weight,
             self.add_large_manifests: 2,
             self.wait_for_join: 2,
             self.drop_and_undo: 2,

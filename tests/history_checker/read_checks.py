@@ -172,7 +172,9 @@ class ReadChecks(ModeledWriter):
             reply = await recorder.send_request(
                 "GET", get_path(namespace, "changes"), after=revision, timeout_ms=0
             )
-            if reply.status == 410 and reply.end < valid_until:
+            listing_time = valid_until - recorder.options.retention
+            may_expire = recorder.was_transferred_since(namespace, listing_time)
+            if reply.status == 410 and reply.end < valid_until and not may_expire:
                 recorder.report_violation(
                     "FEED5", "feed expired early", namespace, valid_until, reply
                 )
@@ -192,3 +194,30 @@ class ReadChecks(ModeledWriter):
                     "FEED3", "feed catch-up", versions, self.get_parts(namespace), namespace, reply
                 )
                 return
+
+    async def check_log(self):
+        """The log must have each recent change with its principal, and no refused operation."""
+        recorder, namespace = self.recorder, random.choice(self.namespaces)
+        if namespace in recorder.hot_namespaces or not recorder.should_use_new_call(1):
+            return
+        principals, revision = {}, None
+        while True:
+            reply = await recorder.send_request("GET", get_path(namespace, "log"), after=revision)
+            if reply.status != 200:
+                return
+            if not (changes := reply.json["changes"]):
+                break
+            principals |= {change["operation_id"]: change.get("principal") for change in changes}
+            revision = reply.json["revision"]
+        recorder.counts["compared logs"] += 1
+        for operation_id in principals:
+            outcome = recorder.operations.get(operation_id, {}).get("outcome")
+            if outcome and outcome["outcome"] == "refused":
+                recorder.report_violation("OUT1", "log has a refused operation", operation_id)
+        for record, _, _ in self.checkpoints:
+            is_retained = record["start"] > reply.end - recorder.options.retention + 2
+            has_change = namespace in {part[0] for part in record["added"] + record["removed"]}
+            is_expected = is_retained and has_change and "principal" in record
+            if is_expected and principals.get(record["id"]) != record["principal"]:
+                details = namespace, record["id"], record["types"], record["id"] in principals
+                recorder.report_violation("AUD2", "log lacks a change or its principal", *details)

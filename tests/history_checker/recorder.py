@@ -15,10 +15,21 @@ from api_client import (
 from planted_faults import plant_fault
 
 MAX_CORRECTED_CLOCK_ERROR_S = 2  # A node corrects its clock by the store's Date header (S83).
+COLUMN_PREFIX = "columns/"
 
 
 def get_versions(entries):
     return {name: item["version"] for name, item in entries.items()}
+
+
+def generate_columns(seed):
+    """Returns enough files for the compact form of a manifest. Some have equal contents."""
+    return {
+        f"{COLUMN_PREFIX}{index * 7}{random.choice(['.bin', '.mrk', '/é'])}": (
+            (f"{seed}/{random.randrange(40)}", random.choice([1, 1, 50, 128, 700, 5000])),
+        )
+        for index in range(random.randint(15, 58))
+    }
 
 
 class UnsettledError(Exception):
@@ -39,6 +50,7 @@ class Recorder:
         self.background, self.manifest_ids, self.uncertain_prefixes = [], {}, set()
         self.read_namespaces, self.subscribers = list(self.hot_namespaces), []
         self.listed_attributes = set()
+        self.transfer_end_times = collections.defaultdict(float)  # By namespace.
         self.pool_id, self.are_writers_done = None, False
 
     def get_record(self):
@@ -98,6 +110,10 @@ class Recorder:
         """Returns the period in which the state that is restored for `instant` was current."""
         error_s = MAX_CORRECTED_CLOCK_ERROR_S if self.options.has_clock_errors else 0.002
         return instant - 1 - error_s, instant + error_s
+
+    def was_transferred_since(self, namespace, start_time):
+        """A rename or an exchange of a table may end its feed."""
+        return self.transfer_end_times[namespace] > start_time
 
     def is_running(self):
         return time.time() < self.end_time
@@ -188,7 +204,8 @@ class Recorder:
             seed = random.randrange(self.options.large_seeds)
             return {"data": ((seed, self.options.large_bytes + seed),), "meta": ((seed, 300),)}
         seed = 1000 + next(self.serial)
-        return {
+        wide_files = generate_columns(seed) if draw > 1 - self.options.wide_fraction else {}
+        return wide_files | {
             path: ((f"{seed}{path}", random.choice([1, 50, 700, 700, 9000])),)
             for path in ["data", "meta"][: random.randint(1, 2)]
         }

@@ -86,7 +86,7 @@ class RestoreChecks(ReadChecks):
             await recorder.verify_bytes(namespace, name, expected[name], valid_until, promise)
         if random.random() < 0.15:
             await self.restore_copy(
-                namespace, {"revision": revision}, prefix, expected, valid_until
+                namespace, {"revision": revision}, prefix, expected, valid_until, promise == "VIEW1"
             )
 
     async def send_restore(self, namespace, request):
@@ -103,7 +103,11 @@ class RestoreChecks(ReadChecks):
                 name: value for name, value in request.items() if name not in ("before", "time_ms")
             } | {"revision": reply.json["revision"], "start_after": reply.json["next_start_after"]}
 
-    async def restore_copy(self, namespace, selector, prefix, expected, valid_until):
+    async def restore_copy(self, namespace, selector, prefix, expected, valid_until, is_view=True):
+        """`is_view` is true if a view or a drop retains the state.
+
+        Only a view or the drop of all parts also retains its properties (S145).
+        """
         recorder, target = (
             self.recorder,
             f"{random.choice('az')}restore{next(self.recorder.serial)}",
@@ -118,6 +122,12 @@ class RestoreChecks(ReadChecks):
                 await self.verify_copies("VIEW4", target, expected)
             except UnsettledError:
                 recorder.violations[-1][3].append(repr((namespace, selector, prefix, reply)))
+        elif (
+            (not is_view or (prefix and "before" in selector))
+            and b"no view retains" in reply.body
+            and recorder.was_transferred_since(namespace, 0)
+        ):
+            recorder.counts["restores without the earlier properties"] += 1
         elif reply.end < valid_until:
             recorder.report_violation(
                 "VIEW4",
@@ -150,6 +160,7 @@ class RestoreChecks(ReadChecks):
                     self.prefix,
                     self.get_parts(record["home"], state=state),
                     valid_until,
+                    is_view=False,
                 )
 
     async def drop_and_undo(self):

@@ -4,14 +4,22 @@ It checks queries, views, the feed, exports, imports, restores and backups.
 Commands are killed at random times and repeated.
 
 Usage: row_workload.py NODE_COUNT DURATION_S OUTPUT_DIRECTORY FEATURES RETENTION_S
-FEATURES is a list of backup, export, restore and wide, which selects 18 namespaces instead of 4.
+FEATURES is a list of these:
+  backup, export, restore  the commands of that name
+  workers                  shared and following backups, and their recovery
+  keep_existing            restores into the table itself, beside its merges
+  open_uploads, large      inserts through open uploads, and with files of 1 MiB
+  exchange                 exchanges of tables, beside their writers
+  wide                     18 namespaces instead of 4
 """
 
 import collections
 import itertools
 import json
 import random
+import re
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -28,6 +36,7 @@ from deedstore import (
     Concatenate,
     DeedError,
     Drop,
+    ExchangeNamespaces,
     Put,
     Remove,
     Rename,
@@ -47,6 +56,7 @@ TABLE, GROUP = (
 )
 rows, violations, counts, serial = {}, [], collections.Counter(), itertools.count(1)
 client_errors = []  # The parent process knows the faults, and so judges these.
+sequences = {}  # By name. No name is bound twice, except by copies, which keep the sequence.
 current_step = threading.local()
 
 
@@ -83,7 +93,18 @@ def commit_until_final(client, mutations, kind):
     counts["python operations"] += 1
     if isinstance(outcome, Unresolved):
         report_violation("REC1", "operation of the Python client did not settle", outcome)
+    elif isinstance(outcome, Committed) and outcome.principal:  # Earlier backups keep no sequence.
+        sequences.update({part.name: part.sequence for part in outcome.parts})
     return outcome
+
+
+def check_sequences(text, sequences_by_name):
+    for name, sequence in sequences_by_name.items():
+        if sequence and name in sequences:
+            counts[f"compared sequences of {text}"] += 1
+            if sequence != sequences[name]:
+                report_violation("ENG2", f"{text} changed a sequence", name, sequence)
+                return
 
 
 def check_rows(promise, text, content, start, end, is_table, *details):
@@ -121,6 +142,20 @@ def read_rows(client, parts):
     return b"".join(ranges[0] for ranges in client.read_parts(list(parts), ["rows"]))
 
 
+def stage_open_upload(client, files):
+    """Returns None if the node no longer has the upload, as after its restart."""
+    try:
+        with client.open_upload() as upload:
+            for path, content in files.items():
+                upload.write_file(path, iter([content[:1], content[1:]]))
+            return upload.finish()
+    except DeedError as error:
+        if error.code != "not_found":
+            raise
+        counts["lost open uploads"] += 1
+        return None
+
+
 def insert_row(client):
     row, is_table = str(next(serial)), random.random() < 0.5
     record = rows[row] = {
@@ -134,6 +169,13 @@ def insert_row(client):
         if random.random() < 0.05
         else {}
     )
+    if "large" in features and random.random() < 0.02:
+        files["large"] = random.Random(random.randrange(9)).randbytes(1 << 20)
+    if "open_uploads" in features and random.random() < 0.3:
+        record["is_refused"] = True  # An upload saves nothing by itself.
+        if (files := stage_open_upload(client, files)) is None:
+            return
+        record["is_refused"] = False
     outcome = commit_until_final(
         client, [Put(TABLE if is_table else random.choice(GROUP), f"p{row}", files)], "insert"
     )
@@ -154,6 +196,7 @@ def change_parts(client):
     kind = random.choice(
         ["merge", "merge", "concatenate", "rename", "mutate"]
         + ["move_table"] * (namespace != target)
+        + ["exchange"] * (namespace != target and "exchange" in features)
     )
     if kind == "merge":
         mutations = [Put(target, name, {"rows": read_rows(client, parts)})] + [
@@ -174,6 +217,8 @@ def change_parts(client):
             ),
             Remove(namespace, parts[0].name),
         ]
+    elif kind == "exchange":
+        mutations = [ExchangeNamespaces(namespace, target)]
     else:  # Exchanges two tables that have concurrent writers.
         spare = "rows.spare"
         mutations = [
@@ -239,19 +284,17 @@ def follow_table(client):
             time.sleep(0.1)
 
 
+def get_command(*arguments, prefix="pool"):
+    pool_options = ["--pool", f"s3://deed/{prefix}", "--endpoint", ENDPOINT]
+    return [output_directory / "deed", *map(str, arguments), *pool_options]
+
+
 def run_command(*arguments, prefix="pool", kill_after_s=60, input_bytes=None):
     """Returns the exit code, which is None after a kill, and both outputs."""
     start = time.time()
     try:
         result = subprocess.run(
-            [
-                output_directory / "deed",
-                *map(str, arguments),
-                "--pool",
-                f"s3://deed/{prefix}",
-                "--endpoint",
-                ENDPOINT,
-            ],
+            get_command(*arguments, prefix=prefix),
             capture_output=True,
             timeout=kill_after_s,
             input=input_bytes,
@@ -283,15 +326,19 @@ def repeat_command(*arguments):
     return None
 
 
-def check_backup(text, start, end):
+def check_backup(text, start, end, prefix="backup"):
     for is_table, namespaces in ((True, [TABLE]), (False, GROUP)):
         results = [
-            run_command("scan", namespace, "rows", prefix="backup") for namespace in namespaces
+            run_command("scan", namespace, "rows", prefix=prefix) for namespace in namespaces
         ]
         if all(result[0] == 0 for result in results):
             check_rows(
                 "BAK1", text, b"".join(result[1] for result in results), start, end, is_table
             )
+    exit_code, output, _ = run_command("ls", random.choice(GROUP), "--json", prefix=prefix)
+    if exit_code == 0:
+        parts = json.loads(output)["parts"]
+        check_sequences(text, {part["name"]: part.get("sequence") for part in parts})
 
 
 backup_state = {"earliest_instant": 0, "duration_s": 2}
@@ -343,11 +390,77 @@ def make_backup(_):
             check_backup("a recovered backup", backup_state["earliest_instant"], time.time())
 
 
+def start_worker(prefix, log_path):
+    mode = random.choice([["--shared"], ["--follow", "--interval", 0.5]])
+    options = ["--prefix", "rows.", "--lease", 20, "--undo-period", 60, "--worker-timeout", 2]
+    command = get_command("backup", "--to", f"s3://deed/{prefix}", *mode, *options, "--json")
+    with open(log_path, "ab") as log:
+        return subprocess.Popen(command, stdout=log, stderr=log)
+
+
+def disturb_workers(workers, prefix, log_path):
+    """Kills, pauses and replaces the workers of a backup for some seconds."""
+    stop_time = min(time.time() + random.uniform(8, 20), end_time)
+    while time.time() < stop_time:
+        time.sleep(random.uniform(0.5, 3))
+        worker = workers[index := random.randrange(len(workers))]
+        if worker.poll() is None and random.random() < 0.5:
+            worker.send_signal(signal.SIGSTOP)
+            time.sleep(random.uniform(0.5, 4))
+            worker.send_signal(signal.SIGCONT)
+        else:
+            stop_worker(worker, log_path)
+            workers[index] = start_worker(prefix, log_path)
+
+
+def stop_worker(worker, log_path):
+    worker.kill()
+    counts[f"backup worker exit {worker.wait()}"] += 1
+    if worker.returncode not in (0, 1, -signal.SIGKILL):
+        report_violation("error", "a backup worker crashed", worker.returncode, log_path)
+
+
+def share_backup(_):
+    """Recovers a backup while its workers run. It must have the rows of every earlier report."""
+    prefix = f"shared{next(serial)}"
+    log_path = output_directory / f"{prefix}.log"
+    workers = [start_worker(prefix, log_path) for _ in range(3)]
+    try:
+        disturb_workers(workers, prefix, log_path)
+        instants = re.findall(r'"earliest_instant": ?"([^"]+)"', log_path.read_text())
+        counts["reports of backup workers"] += len(instants)
+        if instants and any(run_command("recover", prefix=prefix)[0] == 0 for _ in range(3)):
+            start, end = datetime.fromisoformat(max(instants)).timestamp(), time.time()
+            time.sleep(1)  # No worker may change the pool after its recovery.
+            check_backup("a shared backup", start, end, prefix)
+            exit_code, output, _ = run_command("fsck", "--verify-data", prefix=prefix)
+            if exit_code == 1 and output:
+                report_violation("DMG3", "fsck reported a problem in a backup", prefix, output)
+    finally:
+        for worker in workers:
+            stop_worker(worker, log_path)
+
+
+def restore_beside_merges(client):
+    """No row is ever deleted, so each part that this binds is a duplicate, which queries find."""
+    revision = client.get_revision(TABLE)
+    names = [part.name for part in client.list_parts(TABLE, revision=revision)]
+    prefix = random.choice(names) if names and random.random() < 0.7 else ""
+    time.sleep(random.choice([0, 0.05, 0.5, 2]))
+    try:
+        client.restore(TABLE, TABLE, revision=revision, prefix=prefix, keep_existing=True)
+        counts["restores beside merges"] += 1
+    except DeedError as error:
+        if error.code != "precondition_failed":
+            raise
+        counts["refused restores beside merges"] += 1
+
+
 def check_copy(client, promise, text, namespace, start, end):
     forbid_expiry(time.time(), retention_s)
-    check_rows(
-        promise, text, read_rows(client, client.list_parts(namespace)), start, end, True, namespace
-    )
+    parts = list(client.list_parts(namespace))
+    check_rows(promise, text, read_rows(client, parts), start, end, True, namespace)
+    check_sequences(text, {part.name: part.sequence for part in parts})
     client.commit([Drop(namespace, permanent=True)])
 
 
@@ -420,6 +533,8 @@ steps += [
         ("backup", make_backup),
         ("export", export_and_import),
         ("restore", restore_table),
+        ("workers", share_backup),
+        ("keep_existing", restore_beside_merges),
     )
     if name in features
 ]

@@ -50,8 +50,10 @@ OPTIONS = [
     ("quiet-delay", 1.5, "greatest mean of the seconds between calls in a quiet phase"),
     ("delay-factor", 1.0, "multiplies the delays of the owners"),
     ("rare-factor", 1.0, "multiplies the frequency of drops, snapshots, views and restores"),
+    ("exchange-weight", 0.0, "frequency with which owners exchange their tables; try 4"),
     ("large-fraction", 0.06, "fraction of the parts that are large"),
     ("large-bytes", 90000, "size of a large part"),
+    ("wide-fraction", 0.0, "fraction of the parts that have 16 to 60 files"),
     ("large-seeds", 200, "number of distinct large parts"),
     ("bulk-fraction", 0.15, "fraction of the undone drops that are large enough to be deferred"),
     ("aligned-fraction", 0.6, "fraction of the operation ids that are aligned"),
@@ -103,6 +105,7 @@ def build_parser():
     add_argument("--store", choices=["emulator", "minio", "seaweedfs"], default="emulator")
     add_argument("--plant", choices=PLANTED_FAULTS, help="falsify one reply")
     add_argument("--zonal", action="store_true", help="enable zonal logs")
+    add_argument("--disk-cache", action="store_true", help="give each node a cache directory")
     add_argument("--defaults", action="store_true", help="keep the default settings of the nodes")
     return parser
 

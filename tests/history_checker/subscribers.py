@@ -96,7 +96,8 @@ async def run_subscriber(recorder, namespace, node, delay_s):
             )
             if reply.status == 410:
                 recorder.counts["feed expired"] += 1
-                if reply.end < fresh_time + recorder.options.retention - 2:
+                is_early = reply.end < fresh_time + recorder.options.retention - 2
+                if is_early and not recorder.was_transferred_since(namespace, fresh_time):
                     recorder.report_violation(
                         "FEED5", "feed expired early", namespace, revision, fresh_time, reply
                     )
