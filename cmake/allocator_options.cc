@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <cstring>
 
+#include "runtime/allocator.h"
+
 namespace deed {
 namespace {
 
@@ -12,12 +14,17 @@ namespace {
 // store round trip, so it would fault every page in again.
 constexpr int kDecommitDelayMs = 1000;
 
-[[gnu::constructor]] void SetAllocatorOptions() {
-  mi_option_set(mi_option_decommit_delay, kDecommitDelayMs);
-  mi_option_set(mi_option_segment_decommit_delay, kDecommitDelayMs);
+void SetDecommitDelay(int delay_ms) {
+  mi_option_set(mi_option_decommit_delay, delay_ms);
+  mi_option_set(mi_option_segment_decommit_delay, delay_ms);
 }
 
+[[gnu::constructor]] void SetAllocatorOptions() { SetDecommitDelay(kDecommitDelayMs); }
+
 }  // namespace
+
+void ReturnFreedMemoryAtOnce() { SetDecommitDelay(0); }
+
 }  // namespace deed
 
 // mimalloc reuses a block long after it was freed, so each allocation would miss the CPU's caches.

@@ -205,3 +205,4 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `test_http_returns_one_entry_for_each_transaction` also expects `principal` and `commit_time_ms` | Stricter | The feed has these fields now. |
 | `test_rolling_restart_under_the_benchmark_fences_no_leader` turns off the log of slow requests | Equal | It still requires an empty log. A request of over a second was no failure before either. |
 | The model of `CatalogPropertyTest` has sequences, and a snapshot raises its version indexes above them | Stricter | It follows S151, and also compares the sequences. |
+| `test_container.py` also resolves `resourceFieldRef` | Equal | The manifest passes its memory limit to the node. |

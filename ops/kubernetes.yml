@@ -79,11 +79,14 @@ spec:
             - node
             - --config=/etc/deedstore/config/deed.toml
             - --server-id=$(POD_NAME).$(POD_NAMESPACE)
+            - --memory-limit=$(MEMORY_LIMIT)
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: POD_NAMESPACE
               valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
+            - name: MEMORY_LIMIT  # All budgets follow from it. Without it, they stop at 2Gi.
+              valueFrom: {resourceFieldRef: {resource: limits.memory}}
           envFrom:
             - secretRef: {name: deedstore-aws, optional: true}
           ports:

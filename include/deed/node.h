@@ -102,6 +102,11 @@ struct NodeStatus {
   // True if the store has denied the node's newest read or its newest write.
   bool is_store_access_denied = false;
   std::map<std::string, NamespaceUsage> usage_by_namespace = {};
+  // The limits that are in effect; see NodeOptions::memory_limit_bytes.
+  uint64_t memory_limit_bytes = 0;
+  uint64_t buffer_limit_bytes = 0;
+  uint64_t cache_limit_bytes = 0;
+  uint64_t catalog_limit_bytes = 0;
 };
 
 // Receives consecutive pieces of a file. An error stops the read and becomes its result.

@@ -102,8 +102,8 @@ struct NodeOptions {
   uint32_t split_load = 0;
   // It joins the shards of a namespace that has needed at most half of them for this time.
   std::chrono::milliseconds join_delay = std::chrono::minutes(5);
-  // Bound on the cache of verified file blocks, which also uses only the part of
-  // `buffer_limit_bytes` that requests leave free. Zero disables it.
+  // Bound on the cache of verified file blocks. It shares up to seven eighths of
+  // `buffer_limit_bytes` with the requests, and shrinks when they need those. Zero disables it.
   uint64_t cache_limit_bytes = uint64_t{256} << 20;
   // Bound on the memory for the parts of the namespaces that the node leads or reads from the
   // store: the recent ones, and a cache of the others (docs/catalog.md). At least 16 KiB.
@@ -120,6 +120,10 @@ struct NodeOptions {
   uint64_t cache_directory_limit_bytes = uint64_t{10} << 30;
   // A server logs the calls that take longer, with their stages. Zero logs none.
   std::chrono::milliseconds slow_request_threshold = std::chrono::seconds(1);
+  // Bound on all memory of the node, at least 256 MiB. Every budget follows from it, and so does
+  // each of the buffer, cache and catalog limits that has its default value. Default: half of the
+  // limit of the process's cgroup, and at most 2 GiB, at which those three have their defaults.
+  uint64_t memory_limit_bytes = 0;
 };
 
 }  // namespace deed

@@ -10,6 +10,7 @@
 #include "cli/gateway_arguments.h"
 #include "cli/node_credentials.h"
 #include "cli/node_settings.h"
+#include "runtime/allocator.h"
 #include "runtime/termination_signals.h"
 #include "server/api_server.h"
 #include "service/node_service.h"
@@ -35,11 +36,13 @@ struct NodeArguments {
 };
 
 Result<ApiServerOptions> GetServerOptions(const NodeArguments& arguments,
-                                          const NodeCredentials& credentials) {
+                                          const NodeCredentials& credentials,
+                                          const MemoryPlan& memory) {
   ApiServerOptions server{.http = {.listen_address = arguments.listen_address},
                           .access = credentials.access};
   // Leaves half of the node's buffer to publishes, whatever clients have staged.
-  server.uploads.max_bytes = arguments.settings.buffer_limit_bytes / 2;
+  server.uploads.max_bytes = memory.buffer_limit_bytes / 2;
+  server.http.max_connection_count = memory.ScaleDown(server.http.max_connection_count);
   if (credentials.certificate) {
     server.http.tls = arguments.credentials.tls;
   }
@@ -48,6 +51,7 @@ Result<ApiServerOptions> GetServerOptions(const NodeArguments& arguments,
 }
 
 Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeArguments& arguments,
+                                       const MemoryPlan& memory,
                                        const TerminationSignals& signals) {
   DEED_ASSIGN_OR_RETURN(NodeOptions node, GetNodeOptions(options, NodeMode::kServer));
   node.creates_missing_pool = true;
@@ -61,9 +65,6 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
   node.zone = arguments.zone;
   node.cache_directory = arguments.cache_directory;
   node.cache_directory_limit_bytes = arguments.cache_directory_limit_bytes;
-  node.buffer_limit_bytes = arguments.settings.buffer_limit_bytes;
-  node.cache_limit_bytes = arguments.settings.cache_limit_bytes;
-  node.catalog_limit_bytes = arguments.settings.catalog_limit_bytes;
   node.max_shard_count = arguments.settings.max_shard_count;
   node.split_load = arguments.settings.split_load;
   node.join_delay = arguments.settings.join_delay;
@@ -72,7 +73,7 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
   node.pool_settings = arguments.settings.pool;
   node.collector = arguments.settings.collector;
   // The node's threads inherit the blocked signals, while this one lets them interrupt a slow open.
-  auto opening = std::async(std::launch::async, Node::Open, node);
+  auto opening = std::async(std::launch::async, OpenNodeWithPlan, node, memory);
   signals.Unblock();
   opening.wait();
   signals.Block();
@@ -84,7 +85,9 @@ Result<std::unique_ptr<Gateway>> StartGateway(Node& node, const GatewayArguments
   DEED_RETURN_IF_ERROR(
       arguments.CheckReceiptRetention(GetServerHost(node).service.GetReceiptRetention()));
   return Gateway::Start(GetServerHost(node),
-                        {.http = {.listen_address = arguments.listen_address, .tls = api.http.tls},
+                        {.http = {.listen_address = arguments.listen_address,
+                                  .max_connection_count = api.http.max_connection_count,
+                                  .tls = api.http.tls},
                          .protocol = {.domain = arguments.domain},
                          .access = api.access,
                          .upload_expiry = arguments.upload_expiry});
@@ -140,8 +143,17 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
     return arguments.credentials.Load(options, arguments.gateway, generated_key, previous);
   };
   DEED_ASSIGN_OR_RETURN(NodeCredentials credentials, load_credentials(nullptr));
-  DEED_ASSIGN_OR_RETURN(const auto server_options, GetServerOptions(arguments, credentials));
-  DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, OpenNode(options, arguments, signals));
+  DEED_ASSIGN_OR_RETURN(
+      const MemoryPlan memory,
+      arguments.settings.CreateMemoryPlan(
+          arguments.cache_directory.empty() ? 0 : arguments.cache_directory_limit_bytes));
+  if (memory.scale < 1 && ReturnFreedMemoryAtOnce != nullptr) {
+    ReturnFreedMemoryAtOnce();
+  }
+  DEED_ASSIGN_OR_RETURN(const auto server_options,
+                        GetServerOptions(arguments, credentials, memory));
+  DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node,
+                        OpenNode(options, arguments, memory, signals));
   EventLoop& loop = GetServerHost(*node).loop;
   loop.Invoke([&] { loop.SetIoOptions(arguments.settings.io); });
   DEED_ASSIGN_OR_RETURN(const NodeStatus status, node->GetStatus());

@@ -1,9 +1,11 @@
 #include "cli/node_settings.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "cli/program.h"
 #include "format/shard_name.h"
+#include "library/cgroup_memory.h"
 
 namespace deed {
 
@@ -32,10 +34,13 @@ void NodeSettings::AddOptions(CLI::App& command) {
                       "Objects that list the nodes; fixed when the pool is created")
           ->transform(RequireInteger(0, std::numeric_limits<uint32_t>::max()))
           ->capture_default_str(),
+      AddBytesOption(command, "--memory-limit", memory_limit_bytes,
+                     "Bound on all memory, from which the next three follow")
+          ->default_str("the cgroup's, at most 2GiB"),
       AddBytesOption(command, "--buffer-limit", buffer_limit_bytes,
                      "Bound on the memory of all requests"),
       AddBytesOption(command, "--cache-limit", cache_limit_bytes,
-                     "Bound on the block cache, within the free part of --buffer-limit"),
+                     "Bound on the block cache, which shrinks when requests need its memory"),
       AddBytesOption(command, "--catalog-limit", catalog_limit_bytes,
                      "Bound on the memory for the manifests of namespaces"),
       command
@@ -76,6 +81,21 @@ void NodeSettings::AddOptions(CLI::App& command) {
           ->transform(RequireInteger(0, kMaxBatchIntervalMs))
           ->capture_default_str(),
   };
+}
+
+Result<MemoryPlan> NodeSettings::CreateMemoryPlan(uint64_t cache_directory_limit_bytes) const {
+  const auto find_limit = [this](const std::string& option_name, uint64_t size) {
+    const auto is_given = [&](const CLI::Option* option) {
+      return option->get_name() == option_name && option->count() > 0;
+    };
+    return std::ranges::any_of(options, is_given) ? std::optional(size) : std::nullopt;
+  };
+  return PlanMemory(
+      {find_limit("--memory-limit", memory_limit_bytes),
+       find_limit("--buffer-limit", buffer_limit_bytes),
+       find_limit("--cache-limit", cache_limit_bytes),
+       find_limit("--catalog-limit", catalog_limit_bytes), cache_directory_limit_bytes},
+      ReadCgroupMemoryLimit());
 }
 
 std::vector<std::string> NodeSettings::GetGivenArguments() const {

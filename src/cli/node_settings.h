@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "deed/options.h"
+#include "library/memory_plan.h"
 #include "runtime/event_loop.h"
 
 namespace deed {
@@ -17,8 +18,12 @@ struct NodeSettings {
   // Returns the arguments that repeat the options given on the command line.
   std::vector<std::string> GetGivenArguments() const;
 
+  // Returns the plan for a process that runs only this node.
+  Result<MemoryPlan> CreateMemoryPlan(uint64_t cache_directory_limit_bytes) const;
+
   PoolSettings pool;
   CollectorOptions collector;
+  uint64_t memory_limit_bytes = 0;
   uint64_t buffer_limit_bytes = NodeOptions().buffer_limit_bytes;
   uint64_t cache_limit_bytes = NodeOptions().cache_limit_bytes;
   uint64_t catalog_limit_bytes = NodeOptions().catalog_limit_bytes;

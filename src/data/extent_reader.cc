@@ -67,6 +67,10 @@ uint64_t SumOutputBytes(const std::vector<ExtentRead>& reads) {
                                [](const ExtentRead& read) { return read.output.size(); });
 }
 
+uint64_t ScaleLimit(uint64_t limit_bytes, double scale) {
+  return static_cast<uint64_t>(scale * static_cast<double>(limit_bytes));
+}
+
 Status MakeMemoryTimeout(uint64_t size) {
   return MakeError(StatusCode::kOverloaded, "timeout while waiting for {} bytes of read memory",
                    size);
@@ -106,14 +110,14 @@ Result<LocatedExtent> LocateExtent(const pb::Extent& extent,
                    EncodeHex(extent.hash()));
 }
 
-ExtentReader::ExtentReader(PoolAccess& pool, uint64_t max_small_reply_bytes)
+ExtentReader::ExtentReader(PoolAccess& pool, uint64_t max_small_reply_bytes, double memory_scale)
     : pool_(pool),
       max_small_reply_bytes_(max_small_reply_bytes),
-      small_output_bytes_(kSmallOutputLimitBytes),
-      large_output_bytes_(kMaxReadBytes),
-      small_reply_bytes_(kSmallReplyLimitBytes),
-      large_reply_bytes_(kLargeReplyLimitBytes),
-      plan_bytes_(kPlanLimitBytes) {}
+      small_output_bytes_(ScaleLimit(kSmallOutputLimitBytes, memory_scale)),
+      large_output_bytes_(ScaleLimit(kMaxReadBytes, memory_scale)),
+      small_reply_bytes_(ScaleLimit(kSmallReplyLimitBytes, memory_scale)),
+      large_reply_bytes_(ScaleLimit(kLargeReplyLimitBytes, memory_scale)),
+      plan_bytes_(ScaleLimit(kPlanLimitBytes, memory_scale)) {}
 
 Task<Result<ReadBuffers>> ExtentReader::AllocateBuffers(std::vector<uint64_t> sizes,
                                                         TimePoint deadline) {

@@ -51,9 +51,13 @@ inline std::string AllocateUninitialized(size_t size) {
 // Bounds the memory of all the reads that share it. It must outlive its Tasks and ReadBuffers.
 class ExtentReader {
  public:
-  // A reply above `max_small_reply_bytes` is verified and copied on a worker thread, so that it
-  // does not delay commits.
-  explicit ExtentReader(PoolAccess& pool, uint64_t max_small_reply_bytes = uint64_t{256} << 10);
+  static constexpr uint64_t kDefaultMaxSmallReplyBytes = uint64_t{256} << 10;
+
+  // `memory_scale` multiplies the limits of its memory. A reply above `max_small_reply_bytes` is
+  // verified and copied on a worker thread, so that it does not delay commits.
+  explicit ExtentReader(PoolAccess& pool,
+                        uint64_t max_small_reply_bytes = kDefaultMaxSmallReplyBytes,
+                        double memory_scale = 1);
 
   // Waits for memory, and returns one uninitialized string of each size. Fails with kOverloaded at
   // `deadline`.

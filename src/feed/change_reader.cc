@@ -264,9 +264,16 @@ class ChangeReader::Call {
     }
     const size_t size_bytes = CountBytes(prefixes);
     if (memory_ != nullptr && size_bytes > 0) {
-      DEED_CO_RETURN_IF_ERROR(co_await memory_->Resize(runtime_, MemoryClass::kBulkReply,
-                                                       kDecodedEventBytesFactor * size_bytes,
-                                                       deadline_ + kReadMargin));
+      const Status status =
+          co_await memory_->Resize(runtime_, MemoryClass::kBulkReply,
+                                   kDecodedEventBytesFactor * size_bytes, deadline_ + kReadMargin);
+      // A subscriber recovers from kExpired with a listing, and would repeat any other call
+      // forever.
+      DEED_CO_RETURN_IF_ERROR(
+          status.code() == StatusCode::kTooLarge
+              ? MakeFeedExpiredError(streams_.front()->id(),
+                                     "precedes more changes than the node's memory limit permits")
+              : status);
     }
     const bool is_large = size_bytes >= kMinOffloadedBytes;
     auto merge = [prefixes = std::move(prefixes), includes_attributes = includes_attributes_] {

@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "library/blocking_part_writer.h"
+#include "library/cgroup_memory.h"
 #include "library/option_checks.h"
 #include "library/peer_addresses.h"
 #include "library/thread_timing.h"
@@ -50,11 +51,25 @@ Task<Result<std::string>> ReadOwnSecret(PoolAccess& pool) {
 }  // namespace
 
 Result<std::unique_ptr<Node>> Node::Open(const NodeOptions& options) {
+  DEED_RETURN_IF_ERROR(CheckOptions(options));
+  // The host program needs memory too.
+  const auto available_bytes =
+      ReadCgroupMemoryLimit().transform([](uint64_t size) { return size / 2; });
+  DEED_ASSIGN_OR_RETURN(const MemoryPlan plan,
+                        PlanMemory(MemorySettings::FromOptions(options), available_bytes));
+  return OpenNodeWithPlan(options, plan);
+}
+
+Result<std::unique_ptr<Node>> OpenNodeWithPlan(NodeOptions options, const MemoryPlan& plan) {
+  options.memory_limit_bytes = plan.memory_limit_bytes;
+  options.buffer_limit_bytes = plan.buffer_limit_bytes;
+  options.cache_limit_bytes = plan.cache_limit_bytes;
+  options.catalog_limit_bytes = plan.catalog_limit_bytes;
   DEED_RETURN_IF_ERROR(CheckThreadMayBlock());
   DEED_RETURN_IF_ERROR(CheckOptions(options));
   DEED_ASSIGN_OR_RETURN(std::unique_ptr<EventLoop> loop, EventLoop::Create());
   auto node = std::make_unique<EmbeddedNode>(std::move(loop));
-  DEED_RETURN_IF_ERROR(node->Start(options));
+  DEED_RETURN_IF_ERROR(node->Start(options, plan));
   return std::unique_ptr<Node>(std::move(node));
 }
 
@@ -77,18 +92,19 @@ EmbeddedNode::~EmbeddedNode() {
   loop_->RunBlocking([this] { return CloseComponents(); });
 }
 
-Status EmbeddedNode::Start(const NodeOptions& options) {
+Status EmbeddedNode::Start(const NodeOptions& options, const MemoryPlan& plan) {
   const TimePoint deadline = GetDeadlineAfter(options.open_timeout);
-  return loop_->RunBlocking([&] { return OpenComponents(options, deadline); });
+  return loop_->RunBlocking([&] { return OpenComponents(options, plan, deadline); });
 }
 
-Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadline) {
+Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, MemoryPlan plan,
+                                          TimePoint deadline) {
   is_node_thread = true;
   options.collector.interval = std::max(options.collector.interval, kMinCollectorInterval);
   options.collector.erasure_period =
       std::max(options.collector.erasure_period, options.collector.interval);
   DEED_CO_ASSIGN_OR_RETURN(auto store, CreateS3Store(*loop_, options.store));
-  components_ = std::make_unique<LibraryComponents>(*loop_, std::move(store), options.store);
+  components_ = std::make_unique<LibraryComponents>(*loop_, std::move(store), options.store, plan);
   LibraryComponents& node = *components_;
   DEED_CO_ASSIGN_OR_RETURN(OpenedPool opened, co_await OpenPool(node.pool, options, deadline));
   if (options.mode != NodeMode::kReadOnly) {
@@ -99,17 +115,21 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadlin
                                       .read_secret = [&node] { return ReadOwnSecret(node.pool); }};
     DEED_CO_ASSIGN_OR_RETURN(node.transport, CreateTlsPeerTransport(*loop_, peer_options));
   }
+  NodeTuning tuning{
+      .placement = {.get_thread_cpu_time = GetThreadCpuTime, .time_fixed_work = TimeFixedWork}};
+  plan.ApplyToTuning(tuning);
   node.core =
-      std::make_unique<NodeCore>(node.pool, node.transport.get(), opened.settings, options,
-                                 NodeTuning{.placement = {.get_thread_cpu_time = GetThreadCpuTime,
-                                                          .time_fixed_work = TimeFixedWork}});
+      std::make_unique<NodeCore>(node.pool, node.transport.get(), opened.settings, options, tuning);
   if (options.mode != NodeMode::kReadOnly) {
     node.reader.SetDamagedBlobs(node.core->GetReferenceSource().GetDamagedBlobs());
   }
-  node.service = std::make_unique<NodeService>(
-      node.pool, *node.core, node.reader, calls_->handle(),
-      ServiceOptions{options.mode, options.buffer_limit_bytes,
-                     EncoderOptions::ForPool(opened.settings), GetCacheOptions(options)});
+  ServiceOptions service_options{options.mode, options.buffer_limit_bytes,
+                                 EncoderOptions::ForPool(opened.settings),
+                                 GetCacheOptions(options)};
+  service_options.max_overdraft_bytes = plan.max_overdraft_bytes;
+  service_options.part_cache_bytes = plan.ScaleDown(service_options.part_cache_bytes);
+  node.service = std::make_unique<NodeService>(node.pool, *node.core, node.reader, calls_->handle(),
+                                               service_options);
   node.clients =
       std::make_unique<ClientRegistry>(*loop_, node.service->account()->budget, node.pool.cpu_load);
   node.monitor =

@@ -12,6 +12,7 @@
 #include "base/errors.h"
 #include "deed/node.h"
 #include "library/call_runner.h"
+#include "library/memory_plan.h"
 #include "library/request_monitor.h"
 #include "library/server_host.h"
 #include "library/zonal_clients.h"
@@ -24,11 +25,11 @@ namespace deed {
 // The objects that belong to the node's thread.
 struct LibraryComponents {
   LibraryComponents(EventLoop& loop, std::unique_ptr<ObjectStore> object_store,
-                    const StoreOptions& options)
+                    const StoreOptions& options, const MemoryPlan& plan)
       : store(std::move(object_store)),
         pool{loop, *store},
         zonal(pool, CreateZonalClientFactory(loop, options)),
-        reader(pool) {}
+        reader(pool, ExtentReader::kDefaultMaxSmallReplyBytes, std::min(plan.scale, 1.0)) {}
 
   std::unique_ptr<ObjectStore> store;
   PoolAccess pool;
@@ -53,7 +54,7 @@ class EmbeddedNode final : public Node {
   static void operator delete(void* memory) { ::operator delete(memory); }
 
   // Called once, before any other method.
-  Status Start(const NodeOptions& options);
+  Status Start(const NodeOptions& options, const MemoryPlan& plan);
 
   OperationId CreateOperationId() override;
   std::unique_ptr<PartWriter> CreatePartWriter(std::chrono::milliseconds timeout) override;
@@ -116,7 +117,7 @@ class EmbeddedNode final : public Node {
   RequestMonitor& monitor() { return *components_->monitor; }
   bool IsInherited() const { return calls_->handle()->IsInherited(); }
 
-  Task<Status> OpenComponents(NodeOptions options, TimePoint deadline);
+  Task<Status> OpenComponents(NodeOptions options, MemoryPlan plan, TimePoint deadline);
   Task<> CloseComponents();
   // Returns nullopt unless the calling thread may read, and the cache has every range.
   std::optional<PartContents> CopyCachedParts(std::span<const PartRanges> parts);

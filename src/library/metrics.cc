@@ -283,6 +283,8 @@ std::string Metrics::Format(const NodeStatus& status, const std::optional<Server
       MakeGauge("deed_log_open", "1 if the node has an open log", status.log_id.empty() ? 0 : 1),
       MakeGauge("deed_collector_state_readable", "1 if this scrape read the collector's state",
                 collector.ok() ? 1 : 0),
+      MakeGauge("deed_memory_limit_bytes", "Bound on all memory of the node",
+                status.memory_limit_bytes),
       MakeGauge("deed_buffered_bytes", "Memory reserved by all requests", status.buffered_bytes),
       MakeGauge("deed_cached_bytes", "Memory of the block cache", status.cached_bytes),
       {"deed_publish_duration_seconds",

@@ -54,6 +54,8 @@ Status CheckOptions(const NodeOptions& options) {
                                    kMaxBufferLimitBytes));
   DEED_RETURN_IF_ERROR(CheckOption("catalog_limit_bytes", options.catalog_limit_bytes,
                                    uint64_t{16} << 10, kMaxBufferLimitBytes));
+  DEED_RETURN_IF_ERROR(
+      CheckOption("memory_limit_bytes", options.memory_limit_bytes, 0, kMaxBufferLimitBytes));
   DEED_RETURN_IF_ERROR(CheckOption("max_shard_count", options.max_shard_count, 1, kMaxShardCount));
   DEED_RETURN_IF_ERROR(CheckDuration("join_delay", options.join_delay, kMaxPeriod));
   DEED_RETURN_IF_ERROR(

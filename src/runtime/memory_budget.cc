@@ -38,8 +38,13 @@ constexpr uint64_t kLoanMarginDivisor = 8;
 
 }  // namespace
 
-MemoryBudget::MemoryBudget(uint64_t limit_bytes, std::shared_ptr<RuntimeHandle> handle)
-    : limit_bytes_(limit_bytes), handle_(std::move(handle)) {
+MemoryBudget::MemoryBudget(uint64_t limit_bytes, std::shared_ptr<RuntimeHandle> handle,
+                           uint64_t cache_limit_bytes, uint64_t max_overdraft_bytes)
+    : limit_bytes_(limit_bytes),
+      shared_limit_bytes_(
+          std::max(limit_bytes, cache_limit_bytes + limit_bytes / kLoanMarginDivisor)),
+      max_overdraft_bytes_(max_overdraft_bytes),
+      handle_(std::move(handle)) {
   const uint64_t headroom_unit_bytes = std::min(limit_bytes / 16, kMaxHeadroomUnitBytes);
   for (size_t index = 0; index < classes_.size(); ++index) {
     const ClassLimits& limits = kClassLimits.at(index);
@@ -64,7 +69,7 @@ uint64_t MemoryBudget::RecordLoan(uint64_t size) {
   const std::scoped_lock lock(mutex_);
   lent_bytes_ = size;
   const uint64_t withheld_bytes = SumReservedBytes() + limit_bytes_ / kLoanMarginDivisor;
-  return limit_bytes_ - std::min(limit_bytes_, withheld_bytes);
+  return shared_limit_bytes_ - std::min(shared_limit_bytes_, withheld_bytes);
 }
 
 Task<> MemoryBudget::WaitForRecall(TimePoint deadline) { co_await loan_recalled_.Wait(deadline); }
@@ -136,7 +141,7 @@ uint64_t MemoryBudget::SumReservedBytes() const {
 }
 
 bool MemoryBudget::IsLoanExcessive() const {
-  return lent_bytes_ > 0 && SumReservedBytes() + lent_bytes_ > limit_bytes_;
+  return lent_bytes_ > 0 && SumReservedBytes() + lent_bytes_ > shared_limit_bytes_;
 }
 
 bool MemoryBudget::HasSpace(const ClassState& state, uint64_t size) const {
@@ -145,8 +150,14 @@ bool MemoryBudget::HasSpace(const ClassState& state, uint64_t size) const {
   for (const ClassState& other : classes_) {
     total_bytes += std::min(other.reserved_bytes, other.max_class_bytes);
   }
-  return state.reserved_bytes == 0 || (state.reserved_bytes + size <= state.max_class_bytes &&
-                                       total_bytes <= state.max_total_bytes);
+  if (state.reserved_bytes + size <= state.max_class_bytes &&
+      total_bytes <= state.max_total_bytes) {
+    return true;
+  }
+  const uint64_t overdraft_bytes =
+      SumReservedBytes() + size - total_bytes + (size - state.max_class_bytes);
+  return state.reserved_bytes == 0 &&
+         (size <= state.max_class_bytes || overdraft_bytes <= max_overdraft_bytes_);
 }
 
 void MemoryBudget::NotifyFirstWaiters(std::unique_lock<std::mutex> lock) {
@@ -201,9 +212,17 @@ Task<Status> MemoryReservation::Resize(Runtime& runtime, MemoryClass memory_clas
   if (TryResize(memory_class, size)) {
     co_return Status();
   }
-  runtime.Count<"memory.waits">();
   const Share share = ClassifyShare(memory_class, size);
-  if (!co_await account_->budget->WaitAndReplace(share_, share, runtime, deadline)) {
+  MemoryBudget& budget = *account_->budget;
+  const uint64_t class_limit_bytes = budget.GetState(share.memory_class).max_class_bytes;
+  if (size > class_limit_bytes && size - class_limit_bytes > budget.max_overdraft_bytes_) {
+    co_return MakeError(
+        StatusCode::kTooLarge,
+        "the request needs {} bytes of memory, and the node's memory limit permits {}", size,
+        class_limit_bytes + budget.max_overdraft_bytes_);
+  }
+  runtime.Count<"memory.waits">();
+  if (!co_await budget.WaitAndReplace(share_, share, runtime, deadline)) {
     runtime.Count<"memory.timeouts">();
     co_return AddContext(ReportRefusal(size), "timeout");
   }

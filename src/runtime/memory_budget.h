@@ -16,9 +16,10 @@
 namespace deed {
 
 // Each class has a limit of its own, leaves some headroom to the classes before it, and serves its
-// waiters in arrival order. An empty class admits one reservation of any size. So requests cannot
-// deadlock, provided that none waits in a class in which it has a reservation, and that all acquire
-// their classes in the order kManifest, kUploadInput, kLargePart, kRead, kMessage, kBulkReply.
+// waiters in arrival order. An empty class admits one larger reservation, within the overdraft. So
+// requests cannot deadlock, provided that none waits in a class in which it has a reservation, and
+// that all acquire their classes in the order kManifest, kUploadInput, kLargePart, kRead, kMessage,
+// kBulkReply.
 enum class MemoryClass : uint8_t {
   kSmall,        // Any reservation of up to kMaxSmallReservationBytes, whatever class it requests.
   kMediumPart,   // A part of up to kNonBlockingPartBytes.
@@ -42,7 +43,11 @@ inline constexpr uint64_t kMaxSmallReservationBytes = uint64_t{288} << 10;
 // Thread-safe, except that the Tasks run on the thread of `handle`.
 class MemoryBudget : public std::enable_shared_from_this<MemoryBudget> {
  public:
-  MemoryBudget(uint64_t limit_bytes, std::shared_ptr<RuntimeHandle> handle);
+  // While no request has memory, a loan can reach `cache_limit_bytes`, even above `limit_bytes`.
+  // The reservations that exceed the limit of their class do so by at most `max_overdraft_bytes`
+  // together.
+  MemoryBudget(uint64_t limit_bytes, std::shared_ptr<RuntimeHandle> handle,
+               uint64_t cache_limit_bytes = 0, uint64_t max_overdraft_bytes = UINT64_MAX);
 
   uint64_t limit_bytes() const { return limit_bytes_; }
   uint64_t GetReservedBytes() const;
@@ -86,6 +91,8 @@ class MemoryBudget : public std::enable_shared_from_this<MemoryBudget> {
   void ReportShortage();
 
   const uint64_t limit_bytes_;
+  const uint64_t shared_limit_bytes_;  // Of the reservations and the loan together.
+  const uint64_t max_overdraft_bytes_;
   const std::shared_ptr<RuntimeHandle> handle_;
   mutable std::mutex mutex_;
   std::array<ClassState, std::to_underlying(MemoryClass::kLargePart) + 1> classes_;
@@ -119,7 +126,8 @@ class MemoryReservation {
   // Returns false, and changes nothing, if it would have to wait.
   bool TryResize(MemoryClass memory_class, uint64_t size);
 
-  // Keeps the present bytes while it waits. Fails with kOverloaded at `deadline`.
+  // Keeps the present bytes while it waits. Fails with kOverloaded at `deadline`, and with
+  // kTooLarge if `size` exceeds the limit of its class by more than the overdraft.
   Task<Status> Resize(Runtime& runtime, MemoryClass memory_class, uint64_t size,
                       TimePoint deadline);
 

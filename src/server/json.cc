@@ -11,7 +11,6 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxDepth = 8;
-constexpr size_t kMaxValueCount = 1'000'000;
 
 // Builds the tree within the limits. The library's own builder searches an object for each key,
 // which takes quadratic time.
@@ -81,7 +80,7 @@ class JsonBuilder final : public nlohmann::json_sax<Json> {
 
   bool AddValue(Json value) {
     containers_.back().values.push_back(std::move(value));
-    return CheckLimit(++value_count_, kMaxValueCount, "values");
+    return CheckLimit(++value_count_, kMaxJsonValueCount, "values");
   }
 
   bool OpenContainer() {

@@ -12,6 +12,7 @@ namespace deed {
 using Json = nlohmann::ordered_json;
 
 inline constexpr size_t kMaxJsonBytes = size_t{16} << 20;
+inline constexpr size_t kMaxJsonValueCount = 1'000'000;
 
 // Parses an object from untrusted text. Rejects duplicate keys, and bounds the size, the depth and
 // the number of values.

@@ -13,6 +13,18 @@ constexpr uint64_t kMemoryPerJsonByte = 4;
 // Parsing this takes about 0.3 ms.
 constexpr size_t kMaxLoopJsonBytes = size_t{16} << 10;
 
+// Each value follows one of the counted characters, and costs far more than its text.
+uint64_t EstimateParsingBytes(const Cord& text) {
+  constexpr uint64_t kMemoryPerJsonValue = 80;
+  uint64_t value_count = 0;
+  for (const absl::string_view chunk : text.Chunks()) {
+    value_count += std::ranges::count_if(
+        chunk, [](char byte) { return byte == ',' || byte == '[' || byte == '{'; });
+  }
+  return 2 * text.size() +
+         kMemoryPerJsonValue * std::min<uint64_t>(value_count, kMaxJsonValueCount);
+}
+
 Task<Result<Cord>> ReadRequestPiece(HttpExchange& exchange, size_t max_bytes) {
   Result<Cord> piece = co_await exchange.ReadBodyPiece(max_bytes);
   if (!piece.ok() && piece.code() != StatusCode::kOverloaded) {
@@ -51,6 +63,15 @@ Task<Result<Json>> ReadJsonRequest(HttpExchange& exchange, MemoryReservation& me
     }
   }
   const bool is_large = body.size() > kMaxLoopJsonBytes;
+  if (const uint64_t tree_bytes = is_large ? EstimateParsingBytes(body) : 0;
+      tree_bytes > memory.size()) {
+    // A wait in the class that holds the body could deadlock.
+    MemoryReservation body_memory = memory.Split(body.size(), memory.account());
+    body_memory.SetClass(MemoryClass::kUploadInput);
+    memory.SetSize(0);
+    DEED_CO_RETURN_IF_ERROR(
+        co_await memory.Resize(runtime, MemoryClass::kMessage, tree_bytes, deadline));
+  }
   auto parse = [text = std::move(body)]() mutable {
     return ParseJsonObject(ToStdView(text.Flatten()));
   };

@@ -64,9 +64,11 @@ NodeService::NodeService(PoolAccess& pool, NodeCore& core, ExtentReader& reader,
       mode_(options.mode),
       handle_(handle),
       account_(std::make_shared<MemoryAccount>(
-          std::make_shared<MemoryBudget>(options.buffer_limit_bytes, handle))),
+          std::make_shared<MemoryBudget>(options.buffer_limit_bytes, handle,
+                                         options.cache.limit_bytes, options.max_overdraft_bytes))),
       uploader_(pool, core.GetReferenceSource()),
-      staging_area_(std::make_shared<StagingArea>(handle, uploader_, options.encoder, account_)) {
+      staging_area_(std::make_shared<StagingArea>(handle, uploader_, options.encoder, account_)),
+      parts_(options.part_cache_bytes) {
   if (options.cache.limit_bytes > 0 && options.cache.max_age > Duration::zero()) {
     blocks_ = std::make_shared<BlockCache>(options.cache, account_->budget);
     reader_.SetCache(blocks_);
@@ -351,6 +353,11 @@ std::chrono::milliseconds NodeService::GetCollectorRetention() const {
 
 NodeStatus NodeService::GetStatus() const {
   NodeStatus status = core_.GetStatus();
+  const NodeOptions& options = core_.GetOptions();
+  status.memory_limit_bytes = options.memory_limit_bytes;
+  status.buffer_limit_bytes = options.buffer_limit_bytes;
+  status.cache_limit_bytes = options.cache_limit_bytes;
+  status.catalog_limit_bytes = options.catalog_limit_bytes;
   status.buffered_bytes = account_->budget->GetReservedBytes();
   status.cached_bytes = blocks_ == nullptr ? 0 : blocks_->GetSizeBytes();
   status.counters["cache.hit_bytes"] = blocks_ == nullptr ? 0 : blocks_->hit_bytes();

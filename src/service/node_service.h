@@ -39,6 +39,8 @@ struct ServiceOptions {
   uint64_t buffer_limit_bytes = 0;
   EncoderOptions encoder;
   BlockCacheOptions cache = {};
+  uint64_t max_overdraft_bytes = UINT64_MAX;  // See MemoryBudget.
+  uint64_t part_cache_bytes = PartCache::kDefaultMaxBytes;
 };
 
 // Adds the data paths and the memory budget to a NodeCore. The methods without a comment are those

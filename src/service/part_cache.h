@@ -29,8 +29,10 @@ class PartCache {
     uint64_t size_bytes = 0;
   };
 
+  static constexpr uint64_t kDefaultMaxBytes = uint64_t{64} << 20;
+
   // The newest entry stays even if it alone exceeds `max_bytes`.
-  explicit PartCache(uint64_t max_bytes = uint64_t{64} << 20, Duration max_age = 10s)
+  explicit PartCache(uint64_t max_bytes = kDefaultMaxBytes, Duration max_age = 10s)
       : max_bytes_(max_bytes), max_age_(max_age) {}
 
   // Returns null for a miss, or if `reservation` cannot grow to the size of the part at once.

@@ -14,7 +14,7 @@ NUMERIC_OPTIONS = {
     "cluster up": "--nodes --emulator-threads",
     "node": "--gc-interval --gc-retention --pack-threshold --chunk-size --receipt-retention "
     "--gc-erasure-period --gc-undo-period --cache-limit --catalog-limit "
-    "--cache-directory-limit "
+    "--cache-directory-limit --memory-limit --slow-request-threshold "
     "--member-shards --buffer-limit --shutdown-delay --http-threads --s3-upload-expiry",
 }
 

@@ -75,10 +75,12 @@ class Pod:
         name = f"deedstore-{index}"
         self.address = f"10.0.0.{index + 1}"
         fields = {"metadata.name": name, "metadata.namespace": "default"}
-        env = {
-            entry["name"]: fields[entry["valueFrom"]["fieldRef"]["fieldPath"]]
-            for entry in CONTAINER["env"]
-        }
+        memory_gib = int(CONTAINER["resources"]["limits"]["memory"].removesuffix("Gi"))
+        fields["limits.memory"] = str(memory_gib << 30)
+        env = {}
+        for entry in CONTAINER["env"]:
+            (reference,) = entry["valueFrom"].values()
+            env[entry["name"]] = fields[reference.get("fieldPath") or reference["resource"]]
         env |= {
             "AWS_ACCESS_KEY_ID": "id",
             "AWS_SECRET_ACCESS_KEY": TOKEN,
