@@ -15,6 +15,14 @@ uploads of its earlier tries once the outcome is final, as the Python client doe
 
 So abandoned uploads block a node for at most 30 s.
 
+That alone did not fix the reproduction, whose client had two more faults. One run each, of 80,057 parts, at load averages of 20 to 50:
+
+| Change | Committed parts | What remained |
+|---|---|---|
+| Displacement, and deletion after a failover | 43,147 and 30,789 | The nodes were idle. The client spent 81% of its CPU time in `ConnectionPool::GrantSlots`, which visited every connection with an abandoned request, for each request. |
+| The pool keeps those connections apart from the idle ones | 35,561 | Requests wait for a connection in arrival order, so the backlog staged the uploads of all its transactions before it sent the first one. |
+| `deed bench` stages at most 2,048 uploads on a node | All | Nothing; no upload was displaced |
+
 **Rejected, by reasoning.** A shorter idle timeout would also end the uploads of a node that has room. Releasing an upload when its connection closes would break clients
 that use one connection for each request.
 

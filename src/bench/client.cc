@@ -21,6 +21,9 @@ using history::Outcome;
 using history::TryKind;
 
 constexpr size_t kEventsPerBatch = 256;
+// On one node. Requests wait for their connection in arrival order, so a backlog would otherwise
+// fill the node with the uploads of all its transactions before it sends the first of them.
+constexpr uint64_t kMaxStagedUploadCount = 2048;
 constexpr size_t kMaxLoggedErrors = 5;
 // A node that answers but resolves nothing may be cut off from the store.
 constexpr int kTriesPerNode = 3;
@@ -147,7 +150,8 @@ bool DecodeOutcome(const HttpResponse& response, history::OperationTry& call) {
 struct Client::PendingOperation {
   Operation operation;
   OperationId id;
-  std::vector<std::string> upload_ids;  // On `operation.node`.
+  std::vector<std::string> upload_ids;              // On `operation.node`.
+  std::optional<Semaphore::Permit> staging_permit;  // For all its uploads on that node.
   // The uploads on the nodes of earlier tries.
   std::vector<std::pair<NodeIndex, std::string>> abandoned_uploads;
   OperationResult result;
@@ -180,6 +184,7 @@ Task<OperationResult> Client::Execute(Operation operation) {
     const NodeIndex selected =
         nodes_->SelectNode(try_count % (kTriesPerNode + 1) == 0 ? nodes_->GetNextNode(node) : node);
     if (const NodeIndex previous = std::exchange(node, selected); previous != selected) {
+      pending.staging_permit.reset();
       for (std::string& upload_id : std::exchange(pending.upload_ids, {})) {
         pending.abandoned_uploads.emplace_back(previous, std::move(upload_id));
       }
@@ -208,7 +213,20 @@ Task<OperationResult> Client::Execute(Operation operation) {
 // Returns true if the operation's current node has all uploads that it needs.
 Task<bool> Client::StageUploads(PendingOperation& pending) {
   const Operation& operation = pending.operation;
-  while (!IsPublish(operation) && pending.upload_ids.size() < operation.archives.size()) {
+  if (IsPublish(operation) || operation.archives.empty()) {
+    co_return true;
+  }
+  if (!pending.staging_permit) {
+    Semaphore& staged_uploads =
+        staged_uploads_.try_emplace(operation.node, kMaxStagedUploadCount).first->second;
+    std::optional<Semaphore::Permit> permit = co_await staged_uploads.Acquire(
+        operation.archives.size(), loop_.GetTime() + context_.request_timeout);
+    if (!permit) {
+      co_return false;
+    }
+    pending.staging_permit.emplace(*std::move(permit));
+  }
+  while (pending.upload_ids.size() < operation.archives.size()) {
     const Result<HttpResponse> response = co_await Send(
         operation.node,
         {.method = "POST", .target = GetNamespacePath(GetHome(operation)) + "/uploads"},

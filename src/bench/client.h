@@ -1,6 +1,7 @@
 // Calls of the nodes' HTTP API, retried across nodes and recorded in the history.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "bench/part_data.h"
 #include "bench/recorder.h"
 #include "bench/statistics.h"
+#include "data/semaphore.h"
 #include "history/event.h"
 
 namespace deed::bench {
@@ -98,6 +100,7 @@ class Client {
   Random id_random_;
   std::vector<history::Event> events_;
   size_t error_count_ = 0;
+  std::map<NodeIndex, Semaphore> staged_uploads_;
   TaskScope release_tasks_{loop_};
 };
 
