@@ -20,5 +20,13 @@ The alternatives were rejected by reasoning, and were not built.
 | Store requests are divided by weight. | Counting them for each table | One PUT carries the parts of many tables, on another node than their callers'. |
 | Stages are passed down as a pointer to the request's trace. | A context that tasks inherit | Tasks outlive their requests, and each resumption would pay for it. |
 | A request above its rate waits. | An immediate 429 | A client with a fixed number of threads would spin, and existing clients know only 503. |
+| Bytes delay the later transfers of files. | Pacing each transfer | A paced transfer holds its buffers, so the limited tenant would starve the others of memory. |
+
+At first the bytes delayed every later request. A commit then waited for its own upload, timed out, and its retry staged the files again, so a large part could never commit.
+
+## Cost
+
+Callgrind counted 518,383 instructions for each of 400 sequential publishes of ten small files before the change (ff25a17c), and 518,456 after it, in one run each. Such a publish has a segment
+of its own. Recording a request takes 438 instructions. A principal adds its length plus two bytes to a receipt.
 
 No rule of the protocol depends on any of this.

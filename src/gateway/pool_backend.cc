@@ -86,7 +86,8 @@ Task<Status> PoolBackend::AdmitRequest(const S3Request& request) {
           options_.access->FindGatewayKey(request.access_key_id)) {
     trace.principal = key->scope->principal;
     if (key->scope->HasRateLimit()) {
-      status = co_await rate_limiter_.WaitForTurn(key->scope, deadline, trace);
+      const bool transfers_files = !request.key.empty() && (method == "PUT" || method == "GET");
+      status = co_await rate_limiter_.WaitForTurn(key->scope, transfers_files, deadline, trace);
     }
   }
   if (status.ok()) {

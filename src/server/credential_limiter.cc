@@ -25,14 +25,14 @@ Duration GetDurationAtRate(uint64_t amount, uint64_t amount_per_second) {
 
 }  // namespace
 
-Task<Status> CredentialLimiter::WaitForTurn(ScopePointer scope, TimePoint deadline,
-                                            RequestTrace& trace) {
+Task<Status> CredentialLimiter::WaitForTurn(ScopePointer scope, bool transfers_files,
+                                            TimePoint deadline, RequestTrace& trace) {
   DEED_CHECK(scope->HasRateLimit());
   Usage& usage = usage_by_principal_[scope->principal];
   const TimePoint now = runtime_.GetTime();
   const TimePoint used_time =
       std::max({now, scope->max_requests_per_second > 0 ? usage.request_time : now,
-                scope->max_bytes_per_second > 0 ? usage.byte_time : now});
+                transfers_files && scope->max_bytes_per_second > 0 ? usage.byte_time : now});
   const TimePoint turn_time = std::max(now, used_time - kBurstDuration);
   if (turn_time > now && (turn_time > deadline || usage.waiter_count >= kMaxRateWaiterCount)) {
     runtime_.Count<"api.rate_limit_rejections">();

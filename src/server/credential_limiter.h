@@ -19,7 +19,10 @@ class CredentialLimiter {
 
   // Waits for the request's turn. Fails with kOverloaded, without a wait, if that is after
   // `deadline`, or if too many requests of the credential wait. Requires that `scope` has a limit.
-  Task<Status> WaitForTurn(ScopePointer scope, TimePoint deadline, RequestTrace& trace);
+  // The rate of bytes delays only a request that `transfers_files`, since a commit would otherwise
+  // wait for its own upload, and every retry would repeat that upload.
+  Task<Status> WaitForTurn(ScopePointer scope, bool transfers_files, TimePoint deadline,
+                           RequestTrace& trace);
 
   // The size of a transfer is known only at its end, so it delays the later requests.
   void RecordTransfer(const AccessScope& scope, uint64_t size_bytes);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <span>
 #include <vector>
 
@@ -249,10 +250,13 @@ Status BindArguments(const Route& route, ApiRequest& request) {
   return route.has_operation_id ? BindOperationId(request) : Status();
 }
 
-Task<Status> WaitForRateLimit(ApiRequest& request) {
+Task<Status> WaitForRateLimit(const Route& route, ApiRequest& request) {
+  constexpr std::array kFileHandlers = {HandlePublish,  HandleCreateUpload, HandleUploadFile,
+                                        HandleReadFile, HandleReadArchive,  HandleBatchRead};
+  const bool transfers_files = std::ranges::count(kFileHandlers, route.handler) > 0;
   const TimePoint start_time = request.GetLoop().GetTime();
   const Status status = co_await request.context.rate_limiter.WaitForTurn(
-      request.scope, start_time + request.timeout, request.exchange.trace());
+      request.scope, transfers_files, start_time + request.timeout, request.exchange.trace());
   request.SubtractFromTimeout(request.GetLoop().GetTime() - start_time);
   co_return status;
 }
@@ -310,7 +314,7 @@ Task<Status> RouteRequest(ApiRequest& request) {
       DEED_CO_RETURN_IF_ERROR(co_await CheckInputs(route.inputs, request.target, request.exchange));
       DEED_CO_RETURN_IF_ERROR(BindArguments(route, request));
       if (request.scope->HasRateLimit() && request.exchange.trace().kind) {
-        DEED_CO_RETURN_IF_ERROR(co_await WaitForRateLimit(request));
+        DEED_CO_RETURN_IF_ERROR(co_await WaitForRateLimit(route, request));
       }
       DEED_CO_RETURN_IF_ERROR(co_await AdmitRequest(route, request));
       co_return co_await Race(request.GetLoop(), route.handler(request),

@@ -146,7 +146,9 @@ def test_rate_limit_delays_only_its_own_credential(cluster, namespace, tmp_path)
                 }
             assert time.monotonic() - start_time >= 2  # The first 11 are a burst.
 
-        narrow.publish(namespace, "large", {"f": bytes(10_000_000)}).expect(200)
+        upload_id = narrow.stage(namespace, {"f": bytes(10_000_000)})
+        put = {"type": "put", "namespace": namespace, "name": "large", "upload_id": upload_id}
+        narrow.commit(put).expect(200)  # It does not wait for the bytes of its own upload.
         rejection = narrow.publish(namespace, "next", FILES).expect(503)
         assert 'credential "narrow" exceeds its rate limit' in rejection.json["message"]
         assert rejection.json["outcome"] == "unresolved"
