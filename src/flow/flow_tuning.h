@@ -23,6 +23,9 @@ struct FlowTuning {
   // The node is saturated while it needs longer than this to start the queued requests of clients.
   Duration max_client_queue_delay = 300ms;
 
+  // A leader with this many bytes of queued requests rejects those of the flows with a backlog.
+  size_t max_leader_queue_bytes = size_t{256} << 20;
+
   // The requests that a node may have in flight to one namespace before a reply states its credits.
   size_t initial_credit_count = 1024;
 

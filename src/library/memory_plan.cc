@@ -66,9 +66,9 @@ void MemoryPlan::ApplyToTuning(NodeTuning& tuning) const {
   const auto scale_down = [this](auto&... sizes) { ((sizes = ScaleDown(sizes)), ...); };
   scale_down(tuning.routing.resolve_budget_bytes, tuning.routing.listing_cache_bytes,
              tuning.leader.receipts.cache_bytes, tuning.leader.log.max_unproven_bytes,
-             tuning.feed.max_buffer_bytes, tuning.feed.max_tap_part_count,
-             tuning.collector.index.cache_bytes, tuning.repack.tracked_manifest_bytes,
-             tuning.feed.max_event_bytes);
+             tuning.admission.max_leader_queue_bytes, tuning.feed.max_buffer_bytes,
+             tuning.feed.max_tap_part_count, tuning.collector.index.cache_bytes,
+             tuning.repack.tracked_manifest_bytes, tuning.feed.max_event_bytes);
   tuning.feed.batch_segment_count =
       static_cast<uint32_t>(ScaleDown(tuning.feed.batch_segment_count));
 }

@@ -15,7 +15,6 @@ namespace {
 
 // A full queue still takes the first request of a flow, so it rejects only flows with a backlog.
 constexpr size_t kMaxLeaderQueueSize = 32'768;
-constexpr size_t kMaxLeaderQueueBytes = size_t{256} << 20;
 // The shares of the log's capacity above which payloads bypass the leader, and credits fall.
 constexpr double kBypassLogFraction = 0.25;
 constexpr double kTargetLogFraction = 0.5;
@@ -128,9 +127,9 @@ bool AdmissionController::TryStartAsLeader(const FlowKey& key, double log_fracti
 Task<Status> AdmissionController::WaitAsLeader(FlowKey key, size_t size_bytes, TimePoint deadline) {
   RequestScheduler::Lane& lane = scheduler_.leader();
   const FairQueue& queue = lane.queue();
-  const bool is_full =
-      (queue.size() >= kMaxLeaderQueueSize || queue.size_bytes() >= kMaxLeaderQueueBytes) &&
-      queue.HasFlow(key);
+  const bool is_full = (queue.size() >= kMaxLeaderQueueSize ||
+                        queue.size_bytes() >= tuning_.max_leader_queue_bytes) &&
+                       queue.HasFlow(key);
   const TimePoint now = runtime_.GetTime();
   if (is_full || !co_await lane.WaitForTurn(key, size_bytes, now + (deadline - now) / 2)) {
     runtime_.Count<"admission.rejected_requests">();
