@@ -206,3 +206,6 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `test_rolling_restart_under_the_benchmark_fences_no_leader` turns off the log of slow requests | Equal | It still requires an empty log. A request of over a second was no failure before either. |
 | The model of `CatalogPropertyTest` has sequences, and a snapshot raises its version indexes above them | Stricter | It follows S151, and also compares the sequences. |
 | `test_container.py` also resolves `resourceFieldRef` | Equal | The manifest passes its memory limit to the node. |
+| `operation_id_scenario.cc` skips `CloseClaimLease` in half of its releases | Stricter | It again requests the unloader's kind of release. |
+| `test_segment_before_a_seal_is_discarded_only_on_request` restarts the node after the deletion | Equal, with a new test | `test_segment_before_a_seal_is_deleted_under_a_running_node` has the earlier case. That node has the records, so it must resolve the exact version, and report the files as corrupt. |
+| `LoopbackCluster` and `large_file.py` give the emulator more threads | Another benchmark | One thread limited a large publish to 0.7 GB/s. Other users keep one thread. |
