@@ -45,7 +45,7 @@ In 32 of 76 seeds of `deed-sim --transfers`, which transfers every second or so,
 ## A limit that a table could pass
 
 A put could state any sequence up to the limit. The next insert got a higher one, which no backup or restore could state, so one token could stop the backups of a pool.
-An independent tester found that. HTTP now accepts 2^53 and the library 2^60, and a transfer fails if its offset would reach 2^59.
+An independent tester found that. HTTP now accepts 2^53 and the library 2^60, and a transfer is refused if its offset would reach 2^59.
 
 ## Deleted namespaces
 

@@ -17,6 +17,7 @@
 #include "catalog/refusal.h"
 #include "catalog/used_names.h"
 #include "catalog/work_budget.h"
+#include "deed/limits.h"
 #include "format/shard_name.h"
 #include "format/wire.h"
 
@@ -115,6 +116,11 @@ class Planner {
                             &NamespaceView::violates_drop_fence)) {
       return Refusal{pb::Receipt::VERSION_MISMATCH,
                      "the target of the restore has had a drop, a split or a join"};
+    }
+    if (input_.exceeds_index_limit) {
+      return Refusal{pb::Receipt::INVALID_MANIFEST,
+                     fmt::format("the rename or the exchange would raise the sequences above {}",
+                                 kMaxSequence / 2)};
     }
     work_.SpendOnParts(operation_.mutations_size());
     for (int index = 0; index < operation_.mutations_size() && !work_.IsExceeded(); ++index) {

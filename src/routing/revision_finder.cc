@@ -161,6 +161,30 @@ Task<Result<pb::Properties>> RevisionFinder::FindProperties(std::string namespac
                       QuoteText(namespace_name));
 }
 
+Task<Result<bool>> RevisionFinder::WerePartsTransferred(std::string namespace_name,
+                                                        std::string revision, std::string prefix,
+                                                        TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const pb::RevisionToken token,
+      TokenCodec(pool_id_, namespace_name).DecodeRevision("revision", revision));
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
+                           co_await shards_.ReadProperties(namespace_name, deadline));
+  // S153: a transfer sets the bound to at least the positions before it, and below its own.
+  if (properties.base_index() == 0 || token.shards().empty() ||
+      properties.base_index() < token.shards(0).position().index()) {
+    co_return false;
+  }
+  pb::ViewQuery query;
+  query.set_lists_views(true);
+  DEED_CO_ASSIGN_OR_RETURN(const History history,
+                           co_await QueryShards(namespace_name, query, deadline));
+  co_return std::ranges::none_of(history.views, [&](const std::vector<pb::View>& shard_views) {
+    const pb::View& view = shard_views.front();
+    return view.has_drop() && CoversPrefix(view, prefix) &&
+           view.position().index() == token.shards(0).position().index();
+  });
+}
+
 Task<Result<ViewList>> RevisionFinder::ListViews(std::string namespace_name, TimePoint deadline) {
   // A listing waits until the shards have applied the drops that are committed (S43).
   DEED_CO_RETURN_IF_ERROR(

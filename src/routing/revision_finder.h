@@ -32,6 +32,12 @@ class RevisionFinder {
 
   Task<Result<ShardDrops>> ReadDrops(std::string namespace_name, TimePoint deadline);
 
+  // Returns true if the namespace was renamed or exchanged after `revision`, so that the parts of
+  // that state may have successors in any namespace. It returns false if a drop has removed those
+  // with `prefix` directly after that state.
+  Task<Result<bool>> WerePartsTransferred(std::string namespace_name, std::string revision,
+                                          std::string prefix, TimePoint deadline);
+
  private:
   struct History {
     pb::ShardReply root;

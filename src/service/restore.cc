@@ -327,21 +327,30 @@ class Restorer {
         co_return MakeRemovedError(part.name);
       }
     }
-    DEED_CO_RETURN_IF_ERROR(co_await CheckLegacyRecords(std::move(unrecorded_names)));
-    DEED_CO_RETURN_IF_ERROR(co_await CheckSuccessors(std::move(removed_names)));
+    DEED_CO_RETURN_IF_ERROR(co_await CheckLegacyRecords(unrecorded_names));
+    DEED_CO_RETURN_IF_ERROR(co_await CheckSuccessors(unrecorded_names, std::move(removed_names)));
     DEED_CO_RETURN_IF_ERROR(co_await CompareParts(core_, request_, pairs));
     DEED_CO_RETURN_IF_ERROR(co_await PrepareCopies(std::move(previous_parts), parts));
     co_return parts;
   }
 
   // Without `keeps_existing`, the check of the target has found any successor.
-  Task<Status> CheckSuccessors(std::vector<std::string> removed_names) {
-    if (removed_names.empty() || !request_.keeps_existing ||
-        request_.namespace_name != request_.to_namespace) {
+  // `removed_names` are the `absent_names` that no drop of the target has covered.
+  Task<Status> CheckSuccessors(const std::vector<std::string>& absent_names,
+                               std::vector<std::string> removed_names) {
+    if (absent_names.empty() || !request_.keeps_existing) {
       co_return Status();
     }
     if (!successors_) {
       successors_.emplace(runtime_, core_, request_, report_.revision);
+      DEED_CO_ASSIGN_OR_RETURN(is_transferred_, co_await successors_->ReadIsTransferred());
+      if (is_transferred_) {  // The check covers all pages.
+        co_return co_await successors_->RequireNoOtherParts(absent_names.front());
+      }
+    }
+    if (is_transferred_ || removed_names.empty() ||
+        request_.namespace_name != request_.to_namespace) {
+      co_return Status();
     }
     co_return co_await successors_->CheckAbsentNames(std::move(removed_names));
   }
@@ -515,6 +524,7 @@ class Restorer {
   std::optional<std::pair<Backoff, TimePoint>> conflicts_;  // Those since the last progress.
   RestoreReport report_;
   std::string last_name_ = request_.start_after;  // Of the parts that `report_` counts.
+  bool is_transferred_ = false;
   bool is_complete_ = false;
   bool has_stale_point_ = false;
   uint64_t bound_count_ = 0;

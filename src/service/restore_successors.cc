@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/names.h"
+#include "node/node_components.h"
 #include "service/part_iterator.h"
 #include "service/restore_target.h"
 
@@ -67,6 +68,12 @@ Task<Status> SuccessorCheck::CheckAbsentNames(std::vector<std::string> names) {
   }
 }
 
+Task<Result<bool>> SuccessorCheck::ReadIsTransferred() {
+  return core_.components().revisions.WerePartsTransferred(
+      request_.namespace_name, state_revision_, request_.prefix,
+      runtime_.GetTime() + ClampTimeout(request_.timeout));
+}
+
 Task<Result<bool>> SuccessorCheck::ReadNextChanges() {
   DEED_CO_ASSIGN_OR_RETURN(
       ChangePage page, co_await core_.ReadChanges({request_.namespace_name, feed_revision_, 0ms}));
@@ -80,16 +87,16 @@ Task<Result<bool>> SuccessorCheck::ReadNextChanges() {
 }
 
 Task<Status> SuccessorCheck::RequireNoOtherParts(const std::string& absent_name) {
-  const std::string& name = request_.namespace_name;
   DEED_CO_ASSIGN_OR_RETURN(
       const PartPage current,
-      co_await core_.ListParts(name, {.limit = 1},
+      co_await core_.ListParts(request_.to_namespace, {.limit = 1},
                                runtime_.GetTime() + ClampTimeout(request_.timeout)));
-  const auto list_parts = [&](const std::string& revision) {
+  const auto list_parts = [&](const std::string& name, const std::string& revision) {
     return PartIterator(runtime_, core_, name, {.revision = revision}, request_.timeout);
   };
-  const Status status = co_await CheckTargetParts(core_, request_, list_parts(state_revision_),
-                                                  list_parts(current.revision), "");
+  const Status status = co_await CheckTargetParts(
+      core_, request_, list_parts(request_.namespace_name, state_revision_),
+      list_parts(request_.to_namespace, current.revision), "");
   if (status.code() == StatusCode::kPreconditionFailed) {
     runtime_.Count<"restore.refused_successors">();
     co_return MakeSuccessorError(

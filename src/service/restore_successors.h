@@ -1,4 +1,4 @@
-// Keeps a restore into its own namespace from binding a part beside its successor, which would
+// Keeps a restore into its own table from binding a part beside its successor, which would
 // duplicate its rows. A *successor* is a name that was bound by the transaction that removed
 // the part, as by a merge or a rename, or a successor of that name.
 #pragma once
@@ -27,11 +27,16 @@ class SuccessorCheck {
   // kPreconditionFailed if the namespace may have a successor of one of them.
   Task<Status> CheckAbsentNames(std::vector<std::string> names);
 
+  // Returns true if the source was renamed or exchanged since the state. No feed then shows the
+  // successors, and they may be in any target.
+  Task<Result<bool>> ReadIsTransferred();
+  // Fails with kPreconditionFailed if the target has a part that the state lacks, which may be a
+  // successor of `absent_name`.
+  Task<Status> RequireNoOtherParts(const std::string& absent_name);
+
  private:
   // Returns false if the feed has no further change.
   Task<Result<bool>> ReadNextChanges();
-  // Without the feed, any part that the state lacks may be a successor.
-  Task<Status> RequireNoOtherParts(const std::string& absent_name);
 
   Runtime& runtime_;
   NodeCore& core_;

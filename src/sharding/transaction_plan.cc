@@ -265,6 +265,7 @@ ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps) 
 Result<pb::Receipt> PlanShares(const pb::Operation& operation, PlannerInput input,
                                const NamespaceMaps& maps, ShareMap& shares) {
   AddViews(maps, shares, input);
+  input.exceeds_index_limit = ExceedsIndexLimit(operation, maps, shares);
   std::vector<Change> changes = PlanOperation(operation, input);
   std::map<std::string, uint64_t> version_counts;
   std::map<std::string, uint64_t> max_sequences;

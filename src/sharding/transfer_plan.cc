@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "base/names.h"
 #include "catalog/mutated_namespaces.h"
 #include "catalog/shard_map.h"
 #include "catalog/version.h"
@@ -106,6 +105,15 @@ std::map<std::string, std::string> GetTransferSources(const pb::Operation& opera
   return sources;
 }
 
+bool ExceedsIndexLimit(const pb::Operation& operation, const NamespaceMaps& maps,
+                       const ShareMap& shares) {
+  return std::ranges::any_of(GetTransferSources(operation), [&](const auto& entry) {
+    const LockedNamespace target(entry.first, maps, shares);
+    const LockedNamespace source(entry.second, maps, shares);
+    return source.max_index + GetIndexOffset(source, target) > kMaxSequence / 2;
+  });
+}
+
 Status PlanTransfers(const pb::Operation& operation, const NamespaceMaps& maps, ShareMap& shares) {
   for (const auto& [target_name, source_name] : GetTransferSources(operation)) {
     if (IsChangeIncomplete(maps.at(source_name)) || IsChangeIncomplete(maps.at(target_name))) {
@@ -113,11 +121,6 @@ Status PlanTransfers(const pb::Operation& operation, const NamespaceMaps& maps, 
     }
     const LockedNamespace source(source_name, maps, shares);
     const LockedNamespace target(target_name, maps, shares);
-    // Each exchange raises the indexes by their range, and a copy must be able to state them.
-    if (source.max_index + GetIndexOffset(source, target) > kMaxSequence / 2) {
-      return MakeError(StatusCode::kTooLarge, "the sequences of namespace {} would exceed {}",
-                       QuoteText(target_name), kMaxSequence / 2);
-    }
     DEED_RETURN_IF_ERROR(PlanDeparture(source, target, shares));
     PlanArrival(source, target, shares);
   }

@@ -14,6 +14,11 @@ namespace deed {
 // a permutation, since a rename is an exchange with an empty namespace.
 std::map<std::string, std::string> GetTransferSources(const pb::Operation& operation);
 
+// Returns true if the indexes would come near those that no copy can state as its sequences. Each
+// exchange raises them by their range.
+bool ExceedsIndexLimit(const pb::Operation& operation, const NamespaceMaps& maps,
+                       const ShareMap& shares);
+
 // Makes the shares of those namespaces move the parts and the runs that they have read. Their
 // intents have their new properties already.
 Status PlanTransfers(const pb::Operation& operation, const NamespaceMaps& maps, ShareMap& shares);

@@ -147,9 +147,8 @@ TEST_F(TransferTest, ExchangesEndBeforeNoCopyCouldStateTheSequences) {
                                       .sequence = kMaxSequence / 3}}}),
               IsCommitted());
   ASSERT_THAT(Commit(GetNode(), {{ExchangeNamespaces{"a", "b"}}}), IsCommitted());
-  const Outcome outcome = Commit(GetNode(), {{ExchangeNamespaces{"a", "b"}}});
-  EXPECT_EQ(outcome.kind, OutcomeKind::kUnresolved);
-  EXPECT_THAT(outcome.message, ::testing::HasSubstr("would exceed"));
+  EXPECT_THAT(Commit(GetNode(), {{ExchangeNamespaces{"a", "b"}}}),
+              IsRefused(Reason::kInvalidManifest));
   EXPECT_THAT(Publish(GetNode(), "b", "later"), IsCommitted());
 }
 
@@ -213,6 +212,35 @@ TEST_F(TransferTest, ADropIsUndoneAfterTheRenameOfItsTable) {
                                                    kNoDeadline, SourceAccess::kWrite));
   ASSERT_TRUE(restored.ok()) << restored.status().message();
   EXPECT_EQ(ListNames(GetNode(), "b"), names);
+}
+
+TEST_F(TransferTest, ARestoreAfterATransferBindsNoPartBesideItsMerge) {
+  cluster_.default_config().options.collector.retention = 10min;
+  StartNodes();
+  FillTable("a", 2);
+  const Outcome drop = Commit(GetNode(), {{Drop{"a", "resident"}}});
+  ASSERT_THAT(Commit(GetNode(), {{Concatenate{"a", {{"p0"}, {"p1"}}, "merged"}}}), IsCommitted());
+  const auto restore = [&](RestoreRequest request) {
+    request.keeps_existing = true;
+    return GetNode()
+        .Run(RestoreParts(GetNode().runtime(), GetNode().core(), {}, std::move(request),
+                          kNoDeadline, SourceAccess::kWrite))
+        .code();
+  };
+  const Result<RestoreReport> state =
+      GetNode().Run(GetNode().core().FindRestorePoint({"a", "b", drop.operation_id}));
+  ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{"a", "b"}}}), IsCommitted());
+  EXPECT_EQ(restore({"a", "b", drop.operation_id}), StatusCode::kPreconditionFailed);
+  // The table is in its first namespace again, whose drop history has both renames.
+  ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{"b", "a"}}}), IsCommitted());
+  EXPECT_EQ(restore({.namespace_name = "a", .to_namespace = "a", .revision = state->revision}),
+            StatusCode::kPreconditionFailed);
+  EXPECT_EQ(restore({.namespace_name = "a",
+                     .to_namespace = "a",
+                     .before = drop.operation_id,
+                     .prefix = "resident"}),
+            StatusCode::kOk);
+  EXPECT_THAT(ListNames(GetNode(), "a"), ElementsAre("merged", "resident"));
 }
 
 TEST_F(TransferTest, TheFeedListsASmallRenameAndExpiresAtALargeOne) {
