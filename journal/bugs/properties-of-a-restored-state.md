@@ -5,6 +5,7 @@ Found by an independent tester. Tests: `tests/python_client/test_engine_calls.py
 | Symptom | Cause | Fix |
 |---|---|---|
 | A restore or `export --view` returned old parts with the current properties | Properties had no position, and only the view of a drop had a copy | S145. Without a copy, the restore fails. |
+| The restore of a view of a table without properties failed after two changes of them | A view without a copy counted as no evidence | A view of all names has a copy whenever there are properties, so its absence shows that there were none |
 | A restore or an import into an empty table with another schema succeeded | It ignored the target's properties | It compares the attributes |
 | A failed import set properties, and created a deleted table again | It set them before it checked any part | It sets them before its first put |
 | An erasure left the properties of a deleted table without parts | It woke shards and ended their views only for retained parts | `HasRetainedContent` |

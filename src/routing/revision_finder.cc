@@ -148,7 +148,7 @@ Task<Result<pb::Properties>> RevisionFinder::FindProperties(std::string namespac
                                    : view.position().index() >= token.shards(0).position().index();
     if (IsLaterThan(stored, token)) {
       precedes_all_versions |= stored.change_count() == 1;
-    } else if (is_view_later && stored.has_version()) {
+    } else if (is_view_later && CoversPrefix(view, "")) {  // No copy means that there were none.
       co_return stored;
     }
   }

@@ -243,6 +243,21 @@ TEST_F(TransferTest, ARestoreAfterATransferBindsNoPartBesideItsMerge) {
   EXPECT_THAT(ListNames(GetNode(), "a"), ElementsAre("merged", "resident"));
 }
 
+TEST_F(TransferTest, AViewOfATableWithoutPropertiesIsRestoredAfterTwoExchanges) {
+  StartNodes();
+  FillTable("a", 1);
+  FillTable("b", 1);
+  const Result<View> view = GetNode().Run(GetNode().core().OpenView({"a"}));
+  ASSERT_THAT(Commit(GetNode(), {{ExchangeNamespaces{"a", "b"}, ExchangeNamespaces{"a", "b"}}}),
+              IsCommitted());
+  const auto restored = GetNode().Run(
+      RestoreParts(GetNode().runtime(), GetNode().core(), {},
+                   {.namespace_name = "a", .to_namespace = "copy", .revision = view->revision},
+                   kNoDeadline, SourceAccess::kWrite));
+  ASSERT_TRUE(restored.ok()) << restored.status().message();
+  EXPECT_EQ(ReadContent({"copy", "p0"}), "ap0");
+}
+
 TEST_F(TransferTest, TheFeedListsASmallRenameAndExpiresAtALargeOne) {
   StartNodes();
   FillTable("small", 2);
