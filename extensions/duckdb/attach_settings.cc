@@ -46,6 +46,7 @@ AttachSettings ParseAttachOptions(const std::string& pool_url, const AttachOptio
       {"erasure_period", &node.collector.erasure_period},
       {"gc_interval", &node.collector.interval},
       {"gc_retention", &node.collector.retention},
+      {"memory_limit", &node.memory_limit_bytes},
       {"peer_advertise", &node.peer_advertise},
       {"peer_listen", &node.peer_listen},
       {"region", &node.store.region},

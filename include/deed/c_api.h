@@ -42,6 +42,7 @@ struct DeedNodeOptions {
   uint64_t open_timeout_ms;
   const char* cache_directory;
   uint64_t cache_directory_limit_bytes;
+  uint64_t memory_limit_bytes;
 };
 
 struct DeedAttribute {

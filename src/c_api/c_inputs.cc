@@ -168,6 +168,7 @@ Result<NodeOptions> ConvertNodeOptions(const DeedNodeOptions& input) {
   options.peer_listen = ConvertString(input.peer_listen);
   options.peer_advertise = ConvertString(input.peer_advertise);
   options.zone = ConvertString(input.zone);
+  options.memory_limit_bytes = input.memory_limit_bytes;
   if (input.buffer_limit_bytes != 0) {
     options.buffer_limit_bytes = input.buffer_limit_bytes;
   }

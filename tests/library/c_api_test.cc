@@ -142,6 +142,19 @@ TEST_F(CApiTest, AbortRefusesALaterTry) {
   EXPECT_STREQ(CommitMutation(put, id.text).reason, "aborted");
 }
 
+TEST_F(CApiTest, PassesTheMemoryLimitOn) {
+  const StoreOptions& store = options_.store;
+  const DeedNodeOptions options{.pool_url = store.pool_url.c_str(),
+                                .endpoint = store.endpoint.c_str(),
+                                .access_key_id = store.access_key_id.c_str(),
+                                .secret_access_key = store.secret_access_key.c_str(),
+                                .server_id = "small",
+                                .memory_limit_bytes = 1};
+  DeedNode* node = nullptr;
+  EXPECT_THAT(DescribeError(deed_open_node(&options, &node)),
+              testing::HasSubstr("memory_limit_bytes is 1"));
+}
+
 TEST_F(CApiTest, RejectsNullPointers) {
   const DeedMutation drop{.type = "drop", .namespace_name = kNamespace};
   DeedOutcome* outcome = nullptr;
