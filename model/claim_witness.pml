@@ -78,7 +78,8 @@ proctype submit(byte operation; bit is_home_of_id) {
     atomic {
         own_run = run_number;
 #ifndef MUTANT_ROUND_WITHOUT_RESERVATION
-        leader.reservation = (leader.reservation == NONE -> operation : leader.reservation)
+        leader.reservation =
+            (leader.reservation == NONE && !leader.is_closed -> operation : leader.reservation)
 #endif
     }
     atomic {

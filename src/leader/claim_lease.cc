@@ -38,6 +38,11 @@ void ClaimLease::SetChain(uint64_t chain_id) {
 }
 
 void ClaimLease::Reserve(const OperationId& id, uint64_t mutation_digest) {
+  // No copy of this process grants the id early any more. Claims keep arriving until the release,
+  // whose successor would need a fence for every id up to the newest reservation.
+  if (is_closed_) {
+    return;
+  }
   if (reserved_digests_.size() >= kMaxReservedIdCount) {
     inherited_end_ms_ = appended_end_ms_;
     reserved_digests_.clear();

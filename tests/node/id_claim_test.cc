@@ -430,6 +430,27 @@ TEST_F(IdClaimTest, AHandoverCausesNoFence) {
   EXPECT_EQ(cluster_.GetCounters()["node.id_fences"], 0);
 }
 
+TEST_F(IdClaimTest, AHandoverBesideRunningClaimsCausesNoFence) {
+  Split("t");
+  std::vector<Transaction> transactions;
+  for (int index = 0; index < 1500; ++index) {
+    transactions.push_back({{CreatePut(GetNode(), "t", fmt::format("p{}", index))}});
+  }
+  cluster_.network().SetOptions({.min_latency = 20ms, .max_latency = 20ms});
+  const uint64_t release_count = cluster_.GetCounters()["node.releases"];
+  for (size_t index = 0; index < transactions.size(); ++index) {
+    transactions[index].operation_id = CreateId();
+    SpawnFuture(GetNode().tasks(), GetNode().core().Commit(transactions[index]));
+    if (sim::SimNode& node = *nodes_[1]; index == transactions.size() / 2) {
+      node.tasks().Spawn(node.core().HandOverNamespaces(node.runtime().GetTime() + 10s));
+    }
+    cluster_.scheduler().RunFor(3ms);
+  }
+  ASSERT_GT(cluster_.GetCounters()["node.releases"], release_count);
+  EXPECT_GT(cluster_.GetCounters()["node.early_claims"], 0);
+  EXPECT_EQ(cluster_.GetCounters()["node.id_fences"], 0);
+}
+
 TEST_F(IdClaimTest, ARestoreIsNeverReportedAsRefused) {
   const RestoreRequest request = PublishAndDrop();
   ASSERT_TRUE(Restore(request).ok());
