@@ -107,11 +107,10 @@ Task<Result<std::vector<pb::FeedEvent>>> HistoryReader::ReadSlots(const ShardId&
   const auto read = [&](size_t slot_index) -> Task<Status> {
     auto events =
         co_await ReadSegmentEvents(shard, history.slots(static_cast<int>(slot_index)), deadline);
-    if (events.ok()) {
-      segments[slot_index] = *std::move(events);
+    if (!skips_deleted_segments || events.code() != StatusCode::kExpired) {
+      DEED_CO_ASSIGN_OR_RETURN(segments[slot_index], std::move(events));
     }
-    co_return skips_deleted_segments&& events.code() == StatusCode::kExpired ? Status()
-                                                                             : events.status();
+    co_return Status();
   };
   DEED_CO_RETURN_IF_ERROR(
       co_await RunInParallel(runtime_, segments.size(), kMaxSegmentsInFlight, read));
