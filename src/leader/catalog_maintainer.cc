@@ -309,14 +309,20 @@ Task<Status> CatalogMaintainer::CompactTiers(SessionPointer session, ShardLeader
 Task<Status> CatalogMaintainer::MergeRuns(LogSession& session, const ShardLeaderPointer& shard,
                                           std::shared_ptr<CatalogMerger> merger, bool caches_blocks,
                                           StoredRuns& stored) {
+  // One run is uploaded while the next is read and merged.
+  TaskScope scope(runtime_);
+  std::optional<Future<Status>> upload;
   while (!merger->is_finished()) {
     std::vector<BuiltCatalogRun> runs =
         co_await RunOnWorker(runtime_, [merger] { return merger->MergeNext(); });
-    DEED_CO_RETURN_IF_ERROR(co_await StoreRuns(session, std::move(runs), caches_blocks, stored));
+    if (!runs.empty()) {
+      DEED_CO_RETURN_IF_ERROR(upload ? co_await upload->Take() : Status());
+      upload = SpawnFuture(scope, StoreRuns(session, std::move(runs), caches_blocks, stored));
+    }
     DEED_CO_RETURN_IF_ERROR(co_await session.ReadMissingBlocks(
         *shard, merger->blocks(), runtime_.GetTime() + kCatalogStepTimeout));
   }
-  co_return Status();
+  co_return upload ? co_await upload->Take() : Status();
 }
 
 // Small runs share a pack.
