@@ -68,6 +68,8 @@ Each is one run of real processes against the emulator, on a machine of 32 cores
 | A publish to a rarely written table, of which 44% are the first after its unloading | 4.1 PUTs and a median of 124 ms. No table is unloaded a second time. | Missed |
 | Uploads for a part of 200 files, without compact file lists | 64 KB | Missed, and worse than 0.4.0: each run is stored twice. |
 
+[catalog-volume.md](catalog-volume.md) has the later runs at larger sizes.
+
 ## Wrong guesses
 
 - **A first page never skips.** It did not while all names were bound, so its continued scans stated no position. Removed stored names count as skipped, and the simulator found a page that mixed two instants.
@@ -82,7 +84,5 @@ only the resident parts. Readers still accept the continuations and the mixed ge
 
 ## Not built
 
-- Receipts and the collector's index still have run formats of their own.
 - Staged parts are not flushed, so a snapshot needs memory for all its manifests.
-- Writers get no back-pressure from flushes.
 - The Spin models cover neither the former runs nor drops. Only the simulator checks those.
