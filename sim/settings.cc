@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sim/cluster/flow_constants.h"
 #include "sim/focus.h"
 
 namespace deed::sim {
@@ -150,7 +151,9 @@ NodeTuning DrawTuning(RandomSource& random) {
   VarySize(random, tuning.admission.leader_requests_per_round, 1, 4);
   VarySize(random, tuning.admission.initial_credit_count, 1, 8);
   VaryDuration(random, tuning.admission.interval, 1ms, 100ms);
-  VaryDuration(random, tuning.admission.max_transit_delay, 1ms, 500ms);
+  if (random.DrawBool(0.5)) {
+    ScaleFlowConstants(tuning.admission, [&] { return random.DrawLogUniform(0.25, 4); });
+  }
   VaryDuration(random, tuning.placement.release_timeout, 500ms, 10s);
   VaryDuration(random, tuning.leader.release_delay, 1ms, 2s);
   VaryDuration(random, tuning.placement.planning_interval, 100ms, 1s);

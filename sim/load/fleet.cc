@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
 #include <numeric>
 
 #include "runtime/combinators.h"
+#include "sim/cluster/flow_constants.h"
 
 namespace deed::sim::load {
 namespace {
@@ -99,6 +101,10 @@ NodeConfig Fleet::CreateConfig(size_t index) {
   config.store_connections = {.control_count = 128, .bulk_count = 384};  // Those of the S3 client.
   config.tuning.placement = parameters_.placement;
   config.tuning.leader.log.repeat_distance = parameters_.repeat_distance;
+  SeededRandom random(parameters_.seed, UINT64_MAX);  // The same for all nodes.
+  ScaleFlowConstants(config.tuning.admission, [&] {
+    return std::pow(parameters_.flow_spread, 2 * random.GenerateFraction() - 1);
+  });
   config.tuning.sharding = parameters_.sharding;
   config.tuning.sharding.min_thread_capacity /= parameters_.cpu_slowdown;
   config.tuning.leader.log.zonal_flush_wait = parameters_.zonal_flush_wait_ms * 1ms;

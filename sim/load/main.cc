@@ -141,6 +141,9 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
       "Nodes wait as long as real ones before they merge logs, instead of 2 s");
   app.add_option("--repeat-distance", parameters.repeat_distance, "0 repeats no segments")
       ->check(CLI::Range(0U, kMaxRepeatDistance));
+  app.add_option("--flow-spread", parameters.flow_spread,
+                 "Each constant of the flow control differs from its default by up to this factor")
+      ->check(CLI::Range(1.0, 4.0));
   app.add_option("--busy-load", parameters.placement.busy_load,
                  "The load from which a log attracts tables; 1e9 keeps them at their writers");
   app.add_option_function<uint64_t>(

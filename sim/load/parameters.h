@@ -63,6 +63,7 @@ struct Parameters {
   // A scenario shows the steady state, which a real fleet reaches after a minute.
   PlacementTuning placement{.min_uncongested_duration = 2s};
   uint32_t repeat_distance = LogOptions().repeat_distance;
+  double flow_spread = 1;
   ShardingTuning sharding;
   StoreModelOptions store{.latency = kS3Latency};
   bool has_zonal_logs = false;

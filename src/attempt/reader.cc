@@ -85,9 +85,10 @@ class HedgedRead {
       if (!CanHedgeHelp(pool_)) {
         co_return std::nullopt;
       }
-      // The reply to a read of the default suffix is usually far shorter.
-      co_return TryAcquireHedgePermit(pool_, limiter_,
-                                      size_bytes_ > kDefaultMetadataBytes ? size_bytes_ : 0);
+      // The length of a suffix is only an upper bound, and most objects are far shorter.
+      const bool has_known_size =
+          size_bytes_ > kDefaultMetadataBytes && request_.range && request_.range->offset;
+      co_return TryAcquireHedgePermit(pool_, limiter_, has_known_size ? size_bytes_ : 0);
     }
     if (!co_await controller_.AcquireOverdueCopy(transfers_.GetOverduePurpose(), 0,
                                                  context_.deadline)) {

@@ -115,10 +115,6 @@ class Resolution {
       co_return co_await TransmitWithPermit(start_time_);
     }
     const TimePoint now = runtime_.GetTime();
-    if (context_.priority == Priority::kLog &&
-        now - start_time_ >= controller_.tuning().min_late_duration) {
-      controller_.link().RecordLateSegment(now);
-    }
     if (has_failed && MayBeThrottling(last_error_) && SelectWriteLimiter().IsLimited()) {
       // The limiter bounds these copies, and has no spare permit for those of the retry budget.
       hedges_.Spawn(ReadBack());

@@ -8,7 +8,8 @@
 
 namespace deed {
 
-// The constants of a node's flow control. See NodeTuning and journal/flow-control.md.
+// The constants of a node's flow control. See NodeTuning and journal/flow-control.md. Only the
+// gains of RateController and the percentiles of LatencyTracker are in their own files.
 struct FlowTuning {
   // --- Queues and credits; see journal/admission.md.
 
@@ -35,8 +36,10 @@ struct FlowTuning {
   uint64_t min_inline_limit_bytes = uint64_t{32} << 10;
   // The share of operations that queue at a leader with such a limit.
   double target_delayed_fraction = 0.05;
-  // A leader that has executed no request within this time has had an outage.
-  Duration max_transit_delay = 500ms;
+  // A caller that pauses gets no reply that lifts its limits.
+  Duration grant_lifetime = 2s;
+  // Credits fall above this share of the log's capacity, and the InlineLimit above half of it.
+  double target_log_fraction = 0.5;
   // The target of the time for which a segment waits for a full link to the store.
   Duration target_log_delay = 2s;
   // Every path to a leader counts as at least this loaded, so that payloads use packs.
@@ -63,7 +66,8 @@ struct FlowTuning {
   size_t min_congesting_bytes = size_t{16} << 10;
   // Above this median delay of calls, nothing is hedged or repeated.
   Duration max_hedged_queue_delay = 15ms;
-  // The remedy of a standing queue removes its evidence, and must outlast it.
+  // The remedy of a standing queue, here or at the thread, removes its evidence, and must outlast
+  // it.
   Duration queue_lifetime = 1s;
   // Above this one, the node has a backlog, and is degraded unless its peers have one too.
   Duration max_healthy_queue_delay = 100ms;
@@ -71,8 +75,6 @@ struct FlowTuning {
   Duration min_pack_delay = 40ms;
   // Scheduling noise alone must not look like a full link to a local store.
   Duration min_base_latency = 20ms;
-  // Far beyond the latency tail of a brownout.
-  Duration min_late_duration = 2s;
 
   // --- RedundancyBudget.
 
@@ -91,13 +93,25 @@ struct FlowTuning {
   // These copies find the end of an outage.
   double overdue_copies_per_second = 4;
 
-  // --- Background packs, which carry merge outputs and the backlog of an outage or an overload.
+  // --- Packs; see journal/payload-path.md.
 
+  // On a busy link, a larger payload delays all records of its segment, and prevents its
+  // repetition. Most are merge outputs under a temporary name, but some are inserts, whose callers
+  // are waiting.
+  size_t max_busy_inline_bytes = size_t{256} << 10;
+  // A smaller merge output is not worth a store request.
+  size_t max_busy_inline_merge_bytes = size_t{32} << 10;
+  Duration pack_timeout = 2s;
+  // After a failed pack. The next one delays its payloads by `pack_timeout` if it fails too.
+  Duration pack_suspension = 10s;
+  // Background packs carry merge outputs, and the backlog of an outage or an overload.
   // Concurrent transfers share a link equally. So on a busy link, such a pack waits while this many
   // bytes of earlier ones are in flight, and takes no further payload at the second size.
   size_t max_concurrent_background_bytes = size_t{256} << 10;
   size_t max_background_pack_bytes = size_t{2} << 20;
-  // A node expects overdue operations for this long after the last timeout.
+  // For `backlog_lifetime` after a timeout, operations of this age count as a backlog. It is far
+  // beyond the latency tail of a brownout.
+  Duration min_late_duration = 2s;
   Duration backlog_lifetime = 30s;
 };
 

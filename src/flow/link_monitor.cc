@@ -70,11 +70,6 @@ void LinkMonitor::RecordRead(Duration latency, size_t size_bytes) {
   }
 }
 
-void LinkMonitor::RecordLateSegment(TimePoint now) {
-  headroom_ = 0;
-  decrease_time_ = now;
-}
-
 LinkState LinkMonitor::GetState(TimePoint now) const {
   if (AreWritesSlow(now)) {
     return LinkState::kCongested;

@@ -33,8 +33,6 @@ class LinkMonitor {
   void RecordCall(TimePoint now, Path& path, Duration transit, size_t size_bytes);
   void RecordWrite(TimePoint now, Duration latency, size_t size_bytes);
   void RecordRead(Duration latency, size_t size_bytes);
-  // A segment that is seconds late is part of a backlog, which will fill the link.
-  void RecordLateSegment(TimePoint now);
 
   LinkState GetState(TimePoint now) const;
   // The same for a payload that crosses `path` too. A queue of a few milliseconds does not count,

@@ -15,9 +15,6 @@ namespace {
 
 // A full queue still takes the first request of a flow, so it rejects only flows with a backlog.
 constexpr size_t kMaxLeaderQueueSize = 32'768;
-// The shares of the log's capacity above which payloads bypass the leader, and credits fall.
-constexpr double kBypassLogFraction = 0.25;
-constexpr double kTargetLogFraction = 0.5;
 constexpr Duration kStatusPeriod = 1s;
 constexpr size_t kMinSweepSize = 64;
 
@@ -109,7 +106,7 @@ double AdmissionController::ComputeLogFraction(double byte_fraction) const {
     return byte_fraction;
   }
   return std::max(byte_fraction,
-                  kTargetLogFraction * pool_.delay.log_delay() / tuning_.target_log_delay);
+                  tuning_.target_log_fraction * pool_.delay.log_delay() / tuning_.target_log_delay);
 }
 
 bool AdmissionController::TryStartAsLeader(const FlowKey& key, double log_fraction) {
@@ -117,7 +114,7 @@ bool AdmissionController::TryStartAsLeader(const FlowKey& key, double log_fracti
   if (key.kind != RequestKind::kRead) {
     // A pack costs a store request, which is scarcer than the leader while the store is throttling.
     inline_limit_.RecordOperation(
-        (!is_started || ComputeLogFraction(log_fraction) > kBypassLogFraction) &&
+        (!is_started || ComputeLogFraction(log_fraction) > tuning_.target_log_fraction / 2) &&
             !pool_.controller->writes().IsLimited(),
         runtime_.GetTime());
   }
@@ -151,9 +148,10 @@ pb::Grant AdmissionController::GrantCredits(const FlowKey& key, uint64_t used_co
   pb::Grant grant;
   grant.set_reason(backlog.is_standing ? pb::Grant::CPU : pb::Grant::NONE);
   if (key.kind != RequestKind::kRead) {
-    if (const double fraction = ComputeLogFraction(log_fraction); fraction > kTargetLogFraction) {
+    if (const double fraction = ComputeLogFraction(log_fraction);
+        fraction > tuning_.target_log_fraction) {
       grant.set_reason(pb::Grant::LOG);
-      factor = std::min(factor, kTargetLogFraction / fraction);
+      factor = std::min(factor, tuning_.target_log_fraction / fraction);
     }
     if (const std::optional<uint64_t> limit_bytes = inline_limit_.GetLimitBytes()) {
       grant.set_inline_limit_bytes(*limit_bytes);

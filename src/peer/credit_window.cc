@@ -4,21 +4,10 @@
 #include <utility>
 
 namespace deed {
-namespace {
-
-// A caller that pauses gets no reply that lifts its limits.
-constexpr Duration kGrantLifetime = 2s;
-// The two sides of a partition each lead a namespace once in this time.
-constexpr Duration kMaxTurnPeriod = 4s;
-// It outlasts an outage of the store, and bounds the memory of the windows that are not used again.
-constexpr Duration kMaxBacklogLifetime = 60min;
-
-}  // namespace
 
 CreditWindow::Credit::Credit(std::shared_ptr<CreditWindow> window, RequestKind kind)
     : window_(std::move(window)) {
   if (window_->IsIdle()) {
-    window_->slow_start_time_ = TimePoint::min();
     window_->credit_count_ = window_->tuning_.initial_credit_count;
   }
   if (window_->used_count_ < window_->credit_count_) {
@@ -52,40 +41,16 @@ void CreditWindow::RecordGrant(const pb::Grant& grant) {
   StartWaiters();
 }
 
-void CreditWindow::EnterTerm(uint64_t term) {
-  if (term <= term_ || std::exchange(term_, term) == 0) {
-    return;
-  }
-  const TimePoint now = runtime_.GetTime();
-  if (last_success_time_ < now - tuning_.max_transit_delay || IsLeaderOverloaded()) {
-    const bool is_interrupted =
-        std::exchange(slow_start_time_, now) > now - kMaxTurnPeriod && !IsLeaderOverloaded();
-    credit_count_ = is_interrupted ? std::max<size_t>(1, credit_count_ / 2) : 1;
-    last_grant_time_ = now;
-  }
-}
-
-void CreditWindow::RecordSuccess() {
-  last_success_time_ = runtime_.GetTime();
-  backlog_end_time_ = TimePoint::min();
-}
-
-void CreditWindow::RecordTimeout() {
-  runtime_.Count<"admission.windows_restarted">(credit_count_ > 1 ? 1 : 0);
-  credit_count_ = 1;
-  backlog_end_time_ = runtime_.GetTime() + kMaxBacklogLifetime;
-}
-
 bool CreditWindow::ExceedsInlineLimit(uint64_t payload_bytes) const {
   return payload_bytes > inline_limit_bytes_.value_or(payload_bytes) && !IsGrantExpired();
 }
 
 bool CreditWindow::IsLeaderOverloaded() const {
-  return last_overload_time_ > runtime_.GetTime() - kGrantLifetime;
+  return last_overload_time_ > runtime_.GetTime() - tuning_.grant_lifetime;
 }
 
 bool CreditWindow::IsGrantExpired() const {
-  return last_grant_time_ <= runtime_.GetTime() - kGrantLifetime;
+  return last_grant_time_ <= runtime_.GetTime() - tuning_.grant_lifetime;
 }
 
 void CreditWindow::StartWaiters() {

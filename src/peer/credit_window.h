@@ -41,18 +41,6 @@ class CreditWindow {
   // Applies the `grant` of a reply. A leader that is not overloaded only raises the credits.
   void RecordGrant(const pb::Grant& grant);
 
-  // Call it before a request to the leader of `term` takes its credit. After an outage or an
-  // overload, the backlogs of all callers together could congest a new leader's network. So the
-  // window then starts again with one credit. If it has just done so, it keeps half of what it has
-  // gained, or terms that last a few round trips would never drain its backlog.
-  void EnterTerm(uint64_t term);
-  // For a request that the leader has executed promptly.
-  void RecordSuccess();
-  // For a request that has waited for a running leader in vain. Its caller will send it again, with
-  // the rest of a backlog, so the window starts again with one credit, however late that is.
-  void RecordTimeout();
-  uint64_t term() const { return term_; }
-
   // Returns true if a payload of this size should bypass the leader.
   bool ExceedsInlineLimit(uint64_t payload_bytes) const;
 
@@ -60,9 +48,7 @@ class CreditWindow {
   bool IsLeaderOverloaded() const;
 
   // Returns true if the window is unused, and no different from a new one.
-  bool IsIdle() const {
-    return used_count_ == 0 && IsGrantExpired() && runtime_.GetTime() >= backlog_end_time_;
-  }
+  bool IsIdle() const { return used_count_ == 0 && IsGrantExpired(); }
   size_t credit_count() const { return credit_count_; }
   size_t used_count() const { return used_count_; }
   size_t waiter_count() const { return waiters_.size(); }
@@ -79,11 +65,7 @@ class CreditWindow {
   FairQueue waiters_{tuning_};
   bool has_had_waiter_ = false;  // Since the last call of `on_drained_`.
   TimePoint last_grant_time_ = TimePoint::min();
-  uint64_t term_ = 0;
-  TimePoint last_success_time_ = TimePoint::min();
-  TimePoint slow_start_time_ = TimePoint::min();
   TimePoint last_overload_time_ = TimePoint::min();
-  TimePoint backlog_end_time_ = TimePoint::min();  // Set from a timeout to the next success.
   std::optional<uint64_t> inline_limit_bytes_;
 };
 

@@ -4,12 +4,6 @@
 #include <utility>
 
 namespace deed {
-namespace {
-
-// Credits keep a queue near its target, so one that is short for a moment is still overloaded.
-constexpr Duration kScarcityDuration = 1s;
-
-}  // namespace
 
 RequestScheduler::Lane::Lane(RequestScheduler& scheduler, size_t requests_per_round,
                              Predicate is_blocked)
@@ -85,7 +79,7 @@ Task<> RequestScheduler::RunRounds() {
       load_.queue_delay =
           std::min(std::max(leader_delay, clients_.StartRound(now)), now - start_time);
       if (delay.RecordSample(load_.queue_delay, now)) {
-        load_.scarcity_end_time = now + kScarcityDuration;
+        load_.scarcity_end_time = now + tuning_.queue_lifetime;
       }
       // The age of the queue would show a flood only after much more of it had arrived.
       mean_round_duration += (now - std::exchange(round_start_time, now) - mean_round_duration) / 8;

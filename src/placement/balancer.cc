@@ -291,10 +291,10 @@ Task<pb::Reply> Balancer::ServeMove(const pb::Request& request, TimePoint deadli
   if (move.is_log_abandoned()) {
     status = co_await directory.Establish(shard, Takeover::Goal::kSealLeader, deadline,
                                           move.leader_address());
-  } else if (move.is_consolidation()) {  // It is not urgent, and a probe may save the load.
-    status = co_await directory.Establish(shard, Takeover::Goal::kLocalLeader, deadline);
   } else {
-    status = co_await directory.AcceptMove(shard, move.leader_address(), deadline);
+    // A merge of logs is not urgent, and a probe may save the load.
+    status = co_await directory.AcceptMove(
+        shard, move.is_consolidation() ? "" : move.leader_address(), deadline);
   }
   if (dependencies_.own_log.Find(shard) == nullptr) {
     traffic.Erase(shard);

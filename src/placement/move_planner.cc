@@ -14,7 +14,7 @@ namespace {
 // A zone keeps enough logs that they are this full.
 constexpr double kTargetUtilization = 0.85;
 // A log with less of its capacity has probably adopted no other.
-constexpr double kMinMergedUtilization = 0.4;
+constexpr double kMinMergedUtilization = 0.3;
 // A leader gives up shards only above this multiple of its capacity, so that none moves back.
 constexpr double kReliefFactor = 1.75;
 // The writers of a shard are known after this many recent operations.

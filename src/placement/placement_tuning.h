@@ -25,7 +25,7 @@ struct PlacementTuning {
   // A shard stays with a healthy leader for at least this time.
   Duration min_tenure = 2s;
   // The load up to which a leader adopts shards.
-  double capacity = 1100;
+  double capacity = 1400;
   // It accepts optional moves only up to these bytes of resident manifests.
   uint64_t max_state_bytes = uint64_t{256} << 20;
   // Logs are merged only after the link has carried the fleet's current load for this long,

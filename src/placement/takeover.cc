@@ -152,6 +152,9 @@ Task<Result<Takeover::State>> Takeover::ReadCurrentBinding(TimePoint deadline) {
 
 Task<Result<Takeover::State>> Takeover::ProbeLeader(TimePoint deadline) {
   const Route route = GetBoundRoute();
+  if (first_probed_term_ == 0) {
+    first_probed_term_ = route.term;
+  }
   if (!binding_.exists()) {
     DEED_CO_ASSIGN_OR_RETURN(session_, co_await dependencies_.own_log.WaitForSession(deadline));
     co_return State::kBinding;
@@ -200,7 +203,9 @@ Task<Result<Takeover::State>> Takeover::ProbeLeader(TimePoint deadline) {
     co_return ReplaceLeader();
   }
   leader_ = route;
-  co_return goal_ <= Goal::kReplacement ? State::kFoundRemoteLeader : State::kAskingForRelease;
+  const bool is_move_obsolete = is_planned_move_ && route.term > first_probed_term_;
+  co_return goal_ <= Goal::kReplacement || is_move_obsolete ? State::kFoundRemoteLeader
+                                                            : State::kAskingForRelease;
 }
 
 Task<Result<pb::Reply>> Takeover::SendProbe(Route route, TimePoint deadline) {

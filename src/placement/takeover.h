@@ -50,9 +50,13 @@ class Takeover {
   void AddGoal(Goal goal);
   // Records that some node got no answer from the leader at `address`.
   void Suspect(std::string address) { suspect_address_ = std::move(address); }
-  // Records that the node at `address` leads the shard and has just asked for a move to this node.
-  // That request replaces the first probe, which would wait in the backlog of an overloaded leader.
-  void RecordMoveRequest(std::string address) { sender_address_ = std::move(address); }
+  // Records that a leader has planned a move to this node, which is obsolete once another leads. If
+  // `address` is that leader's, its request replaces the first probe, which would wait in the
+  // backlog of an overloaded leader.
+  void RecordMoveRequest(std::string address) {
+    is_planned_move_ = true;
+    sender_address_ = std::move(address);
+  }
   // Lets Run continue until `deadline`.
   void ExtendDeadline(TimePoint deadline) { deadline_ = std::max(deadline_, deadline); }
 
@@ -117,6 +121,8 @@ class Takeover {
   Status last_error_;
   bool is_recovering_ = false;  // The latest try to end the term did not ask its leader.
   BindingRevision binding_;
+  bool is_planned_move_ = false;
+  uint64_t first_probed_term_ = 0;
   uint64_t loaded_term_ = 0;
   std::string suspect_address_;
   std::string sender_address_;

@@ -11,8 +11,6 @@
 namespace deed {
 namespace {
 
-constexpr Duration kLateLogPollInterval = 100ms;
-
 // Only the adoption of an unloaded shard waits: a takeover, a new shard and the search for a
 // remote leader add no state to the fleet's memory.
 Task<Status> WaitForSpaceIfUnloaded(Runtime& runtime, WokenShards& woken_shards,
@@ -50,13 +48,9 @@ OperationSender::OperationSender(PoolAccess& pool, OwnLog& own_log, EpochTracker
 
 Task<Result<pb::Reply>> OperationSender::SendOnce(Submission& submission, TimePoint deadline) {
   const TimePoint start_time = runtime_.GetTime();
-  co_await WaitWhileOwnLogIsLate(submission.request, deadline);
-  Result<pb::Reply> reply = Status(StatusCode::kUnavailable, "timeout in the backlog of this node");
-  if (runtime_.GetTime() < deadline || deadline <= start_time) {
-    reply = co_await CallLeader(submission, deadline);
-  }
+  Result<pb::Reply> reply = co_await CallLeader(submission, deadline);
   if (!reply.ok() && runtime_.GetTime() >= deadline && deadline > start_time) {
-    RecordDelayedOperation();
+    backlog_end_time_ = runtime_.GetTime() + controller_.tuning().backlog_lifetime;
   }
   if (reply.ok() && reply->has_shard()) {
     const std::string name(GetNamespaceOfShard(submission.request.message.namespace_name()));
@@ -119,35 +113,14 @@ Task<Result<pb::Reply>> OperationSender::AbortInAllHomes(const std::string& name
                           deadline);
 }
 
-// A log is first in, first out, so a payload that joins a late one will delay new operations.
-Task<> OperationSender::WaitWhileOwnLogIsLate(const PeerRequest& request, TimePoint deadline) {
-  const auto is_log_late = [&] {
-    const SessionPointer session = own_log_.GetSession();
-    return session != nullptr && IsLate(session->GetStallDuration()) &&
-           session->Find(ShardId(request.message.namespace_name())) != nullptr;
-  };
-  while (!request.payload.empty() && runtime_.GetTime() < deadline && is_log_late()) {
-    RecordDelayedOperation();
-    co_await SleepUntil(
-        std::min(deadline, runtime_.GetTime() + runtime_.AddJitter(kLateLogPollInterval)));
-  }
-}
-
-void OperationSender::RecordDelayedOperation() {
-  backlog_end_time_ = runtime_.GetTime() + controller_.tuning().backlog_lifetime;
-}
-
-// A store that limits requests needs more operations in each, not fewer.
-bool OperationSender::IsLate(Duration age) const {
-  return age >= controller_.tuning().min_late_duration && !controller_.writes().IsLimited();
-}
-
-// Without a recent delay, an old operation shows only a slow caller or a wrong clock.
+// Without a recent timeout, an old operation shows only a slow caller or a wrong clock. A store
+// that limits requests needs more operations in each segment, not further packs.
 bool OperationSender::IsOverdue(const pb::Operation& operation) const {
   const OperationId id{CopyBytes<16>(operation.operation_id())};
   const uint64_t now_ms = runtime_.GetWallTimeMs();
-  return runtime_.GetTime() < backlog_end_time_ &&
-         IsLate((now_ms - std::min(now_ms, id.GetTimestampMs())) * 1ms);
+  const Duration age = (now_ms - std::min(now_ms, id.GetTimestampMs())) * 1ms;
+  return runtime_.GetTime() < backlog_end_time_ && age >= controller_.tuning().min_late_duration &&
+         !controller_.writes().IsLimited();
 }
 
 Task<Result<pb::Reply>> OperationSender::CallLeader(Submission& submission, TimePoint deadline) {
@@ -211,9 +184,9 @@ std::optional<PackQueue> OperationSender::PlanPayload(Submission& submission,
   const Cord& payload = submission.request.payload;
   const LeaderPath path = router_.GetLeaderPath(route, submission.request);
   // In a log, an overdue payload would delay all later records.
-  const std::optional<PackQueue> queue = IsOverdue(operation)
-                                             ? PackQueue::kBackground
-                                             : SelectPackQueue(operation, payload.size(), path);
+  const std::optional<PackQueue> queue =
+      IsOverdue(operation) ? PackQueue::kBackground
+                           : SelectPackQueue(controller_.tuning(), operation, payload.size(), path);
   submission.request.message.set_bypasses_leader(queue && !path.is_local &&
                                                  path.state == LinkState::kCongested);
   if (!queue && !packs_.HasOperation(operation.operation_id())) {

@@ -54,9 +54,6 @@ class OperationSender {
 
  private:
   bool IsOverdue(const pb::Operation& operation) const;
-  bool IsLate(Duration age) const;
-  Task<> WaitWhileOwnLogIsLate(const PeerRequest& request, TimePoint deadline);
-  void RecordDelayedOperation();
   Task<Result<pb::Reply>> CallLeader(Submission& submission, TimePoint deadline);
   std::optional<PackQueue> PlanPayload(Submission& submission, const std::optional<Route>& route);
   Task<Status> PackPayload(Submission& submission, Task<Result<PackWriter::Location>> upload);

@@ -13,19 +13,11 @@
 namespace deed {
 namespace {
 
-constexpr Duration kPackTimeout = 2s;
-// After a failed pack. The next one delays its payloads by kPackTimeout if it fails too.
-constexpr Duration kPackSuspension = 10s;
 // An erasure waits for a held pack, so it must stay short.
 constexpr Duration kPackReusePeriod = 10s;
 constexpr size_t kMaxSharedPackBytes = size_t{8} << 20;
 
 Status MakeTimeoutError() { return {StatusCode::kUnavailable, "the pack is not stored yet"}; }
-
-Duration GetPackInterval(PackQueue queue, Duration write_latency) {
-  return std::min(queue == PackQueue::kForeground ? write_latency / 2 : write_latency,
-                  kPackTimeout / 4);
-}
 
 }  // namespace
 
@@ -37,8 +29,8 @@ PackWriter::PayloadKey PackWriter::PayloadKey::Create(const pb::Operation& opera
 
 PackWriter::PackWriter(PoolAccess& pool, ReferenceSource& references)
     : pool_(pool),
+      tuning_(pool.controller->tuning()),
       uploader_(pool, references),
-      waiters_(pool.controller->tuning()),
       tasks_(pool.runtime) {}
 
 // The end of an outage also ends the failures of packs, and its backlog must not enter the logs.
@@ -48,8 +40,7 @@ bool PackWriter::IsSuspended() const {
 
 bool PackWriter::IsBackgroundPackFull() const {
   const PackPointer& pack = queues_[std::to_underlying(PackQueue::kBackground)].open_pack;
-  return pack != nullptr &&
-         pack->size_bytes >= pool_.controller->tuning().max_background_pack_bytes &&
+  return pack != nullptr && pack->size_bytes >= tuning_.max_background_pack_bytes &&
          pool_.controller->GetLinkState() != LinkState::kSpare;
 }
 
@@ -129,14 +120,16 @@ Task<> PackWriter::RunPack(PackQueue queue, PackPointer pack) {
   Queue& state = queues_[std::to_underlying(queue)];
   co_await pack_ended_.WaitUntil([&] {
     return queue == PackQueue::kForeground ||
-           state.sent_bytes < pool_.controller->tuning().max_concurrent_background_bytes ||
+           state.sent_bytes < tuning_.max_concurrent_background_bytes ||
            pool_.controller->GetLinkState() == LinkState::kSpare;
   });
-  const TimePoint deadline = runtime_.GetTime() + kPackTimeout;
+  const TimePoint deadline = runtime_.GetTime() + tuning_.pack_timeout;
   co_await SleepUntil(std::max(state.next_close_time, runtime_.GetTime()));
   Result<Permit> permit = co_await pool_.controller->writes().Acquire(Priority::kData, deadline);
   state.next_close_time =
-      runtime_.GetTime() + GetPackInterval(queue, pool_.control_writes.latency.median());
+      runtime_.GetTime() +
+      std::min(pool_.control_writes.latency.median() / (queue == PackQueue::kForeground ? 2 : 1),
+               tuning_.pack_timeout / 4);
   if (state.open_pack == pack) {
     state.open_pack = nullptr;
   }
@@ -160,7 +153,7 @@ Task<> PackWriter::RunPack(PackQueue queue, PackPointer pack) {
     co_await Sleep(runtime_, kPackReusePeriod);
   } else {
     runtime_.Count<"node.failed_packs">();
-    suspension_end_time_ = runtime_.GetTime() + kPackSuspension;
+    suspension_end_time_ = runtime_.GetTime() + tuning_.pack_suspension;
   }
   for (const PayloadKey& key : keys) {
     if (const auto entry = entries_.find(key);
@@ -180,8 +173,8 @@ Task<std::shared_ptr<HeldObject>> PackWriter::UploadPack(Cord payload, Permit pe
                                              std::move(permit)));
   // After the timeout, the payloads go to the leader. A slow link would only carry them twice.
   while (!co_await upload.Wait(deadline) &&
-         progress->GetProgressTime() + kPackTimeout > runtime_.GetTime()) {
-    deadline = progress->GetProgressTime() + kPackTimeout;
+         progress->GetProgressTime() + tuning_.pack_timeout > runtime_.GetTime()) {
+    deadline = progress->GetProgressTime() + tuning_.pack_timeout;
   }
   co_return upload.IsReady() && upload.Get().ok()
       ? std::make_shared<HeldObject>(*std::move(upload.Get()))

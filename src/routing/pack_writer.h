@@ -93,12 +93,13 @@ class PackWriter {
 
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;
+  const FlowTuning& tuning_;
   Uploader uploader_;
   std::array<Queue, 2> queues_;  // By PackQueue.
   std::map<PayloadKey, Entry> entries_;
   size_t unproven_bytes_ = 0;
   TimePoint suspension_end_time_ = TimePoint::min();
-  FairQueue waiters_;  // For room in a background pack.
+  FairQueue waiters_{tuning_};  // For room in a background pack.
   Condition pack_ended_;
   TaskScope tasks_;
 };

@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <optional>
 
-#include "flow/link_state.h"
+#include "flow/flow_tuning.h"
 #include "format/peer.pb.h"
 
 namespace deed {
@@ -22,7 +22,7 @@ struct LeaderPath {
 };
 
 // Returns the queue for the payload of `operation`, or nullopt if it should travel inline.
-std::optional<PackQueue> SelectPackQueue(const pb::Operation& operation, size_t payload_bytes,
-                                         const LeaderPath& path);
+std::optional<PackQueue> SelectPackQueue(const FlowTuning& tuning, const pb::Operation& operation,
+                                         size_t payload_bytes, const LeaderPath& path);
 
 }  // namespace deed

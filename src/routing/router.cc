@@ -12,8 +12,6 @@
 namespace deed {
 namespace {
 
-constexpr Duration kMaxPromptLatency = 500ms;
-
 // S92. Call it after the last wait, during which this process may have been paused.
 Task<Status> AdmitSend(const PeerRequest& request) {
   return request.caller->AdmitSend(
@@ -56,9 +54,6 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
   const FlowKey key = GetFlow(request);
   const ShardId shard(key.namespace_name);
   const std::shared_ptr<CreditWindow> window = admission_.GetWindow(key);
-  if (request.message.has_execute()) {
-    window->EnterTerm(route.term);
-  }
   CreditWindow::Credit credit(window, key.kind);
   const bool is_delayed = !credit.IsGranted() || window->credit_count() == 1;
   if (!credit.IsGranted()) {
@@ -83,28 +78,19 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
   }
   Result<pb::Reply> reply = co_await peers_.Call(route.address, request, deadline);
   const TimePoint now = runtime_.GetTime();
-  // A node that no longer leads knows nothing about its successor's load.
-  if (reply.ok() && reply->has_grant() && route.term >= window->term()) {
+  if (reply.ok() && reply->has_grant()) {
     const Duration transit = now - send_time - reply->service_time_us() * Duration(1us);
     runtime_.RecordStage<"peer.transit">(transit);
-    if (reply->code() == pb::Reply::OK && now - send_time < kMaxPromptLatency) {
-      window->RecordSuccess();
-    }
     admission_.ObeyGrant(reply->grant(), *window);
   }
   const bool is_timeout = !reply.ok() && now >= deadline;
-  const bool is_stalled = peers_.IsStalled(route.address);
-  if (key.kind != RequestKind::kRead &&
-      (is_stalled || (is_timeout && now - send_time >= kMaxPromptLatency))) {
-    window->RecordTimeout();
-  }
   const bool is_overloaded =
       is_timeout && (window->IsLeaderOverloaded() || peers_.IsNetworkCongested() ||
                      admission_.GetWindow({key.namespace_name})->IsLeaderOverloaded());
   if (is_overloaded && key.kind == RequestKind::kRead) {
     co_return MakeBacklogReply(key);  // Only a read is certain to have no effect.
   }
-  if (is_overloaded || (is_timeout && !is_stalled)) {
+  if (is_overloaded || (is_timeout && !peers_.IsStalled(route.address))) {
     co_return reply;  // The leader is slow, and only a failed ping would show more.
   }
   directory_.RecordResult(shard, route, reply);

@@ -25,8 +25,15 @@ constexpr size_t kMaxReadsInFlight = 64;
 
 enum class WakeScope : uint8_t { kAllShards, kRetainingShards };
 
-// An entry is due by the faster of both clocks, so that one that is behind delays nothing. The
-// leader decides what has expired.
+// The leader decides what has expired. Receipts and parts expire by the slower of both clocks, so
+// this node's clock must not wake a shard for them in every pass. The end of an undo period is due
+// by the faster clock, so that one that is behind does not delay it.
+bool IsEntryDue(const WallClocks& clocks, const UnloadedEntryMap::mapped_type& entry) {
+  return entry.wake_time_ms() != 0 &&
+         entry.wake_time_ms() <=
+             (entry.has_retained_parts() ? clocks.GetMaxTimeMs() : clocks.GetCorrectedTimeMs());
+}
+
 Task<Status> WakeDueShards(PoolAccess& pool, CollectorHost& host, uint32_t directory_index,
                            uint64_t receipt_retention_ms, WakeScope scope, TimePoint deadline) {
   const auto get_deadline = [&] {
@@ -38,7 +45,7 @@ Task<Status> WakeDueShards(PoolAccess& pool, CollectorHost& host, uint32_t direc
   const auto postpone = [&](UnloadedEntryMap& entries) {
     names.clear();
     for (auto& [name, entry] : entries) {
-      if (entry.wake_time_ms() != 0 && entry.wake_time_ms() <= pool.clocks.GetMaxTimeMs() &&
+      if (IsEntryDue(pool.clocks, entry) &&
           (scope == WakeScope::kAllShards || entry.has_retained_parts()) &&
           names.size() < kMaxShardsPerStep) {
         entry.set_wake_time_ms(pool.clocks.GetMinTimeMs() +

@@ -131,7 +131,9 @@ TEST_F(PayloadPathTest, FailedPackSuspendsPacks) {
 TEST_F(PayloadPathTest, LargeBackgroundPacksTakeTurnsOnABusyLink) {
   StartNodes(LinkState::kSpare);
   PackWriter packs(origin_->pool(), origin_->core().GetReferenceSource());
-  origin_->pool().controller->link().RecordLateSegment(origin_->runtime().GetTime());
+  for (int count = 0; count < FlowTuning().min_slow_write_count * 2; ++count) {
+    origin_->pool().controller->link().RecordWrite(origin_->runtime().GetTime(), 5s, 1 << 20);
+  }
   size_t max_in_flight_count = 0;
   size_t in_flight_count = 0;
   origin_->store().SetInterceptor([&](const sim::StoreEvent& event) {

@@ -1,6 +1,4 @@
 // The end of the undo period of an unloaded namespace, and its erasure (S66, S68).
-#include <gtest/gtest-spi.h>
-
 #include "format/keys.h"
 #include "pool/binding.h"
 #include "pool/unloaded_directory.h"
@@ -117,14 +115,13 @@ TEST_F(UnloadedRetentionTest, ClockThatIsBehindExtendsTheUndoPeriodAtMostOnce) {
   EXPECT_THAT(ListBlobKeys(), IsEmpty());
 }
 
-// Expected to fail: see journal/bugs/fast_clock_wakes_idle_shards_in_every_pass.md.
-TEST_F(UnloadedRetentionTest, KnownBugClockThatIsAheadWakesANamespaceInEveryPass) {
+TEST_F(UnloadedRetentionTest, ClockThatIsAheadDoesNotWakeANamespaceInEveryPass) {
   sim::SimNode& node = StartNodeWithPart();
   WaitUntilUnloaded(node);
   node.runtime().ShiftWallClock(360min);
   RunFor(3 * kWakerPassDuration);  // The receipt has not expired by then.
   const auto wake_count = cluster_.GetCounters()["node.shards_woken"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(wake_count, 1), "wake_count");
+  EXPECT_LE(wake_count, 1);
 }
 
 }  // namespace
