@@ -82,7 +82,7 @@ class HedgedRead {
 
   Task<std::optional<Permit>> AcquireHedgePermit(TimePoint send_time) {
     if (!schedule_.IsOverdue(runtime_.GetTime() - send_time) || transfers_.MayWaitForLink()) {
-      if (!CanHedgeHelp(pool_)) {
+      if (!CanHedgeHelp(pool_) && !std::exchange(has_skipped_hedge_, true)) {
         co_return std::nullopt;
       }
       // The length of a suffix is only an upper bound, and most objects are far shorter.
@@ -128,6 +128,7 @@ class HedgedRead {
   Duration reply_latency_{};
   const TimePoint creation_time_ = runtime_.GetTime();
   int overdue_count_ = 0;
+  bool has_skipped_hedge_ = false;
   bool is_answered_ = false;
   TaskScope primary_{runtime_};  // The first copy, which gets its full timeout.
   TaskScope hedges_{runtime_};

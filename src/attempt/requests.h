@@ -21,7 +21,8 @@ Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
                                    std::optional<TimePoint> first_try_time = std::nullopt);
 
 // Returns false if requests are slow because of this node's thread or network. A hedge would then
-// wait in the same queue, and lengthen it.
+// wait in the same queue, and lengthen it. Only the first one is omitted, because a connection that
+// has lost a packet is far slower than the queue.
 bool CanHedgeHelp(PoolAccess& pool);
 
 // Returns a permit for a second copy of a request, if the budget allows it and the rate is

@@ -131,8 +131,8 @@ class Resolution {
     }
     if (has_failed || is_overdue) {
       hedges_.Spawn(ReadBack());
-    } else if (!CanHedgeHelp(pool_) || (attempt_.is_repeated && attempt_.is_repeated() &&
-                                        !std::exchange(has_skipped_hedge_, true))) {
+    } else if ((!CanHedgeHelp(pool_) || (attempt_.is_repeated && attempt_.is_repeated())) &&
+               !std::exchange(has_skipped_hedge_, true)) {
       co_return Status();
     } else {
       StartSpareReadBack();

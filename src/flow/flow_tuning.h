@@ -70,7 +70,7 @@ struct FlowTuning {
   // it.
   Duration queue_lifetime = 1s;
   // Above this one, the node has a backlog, and is degraded unless its peers have one too.
-  Duration max_healthy_queue_delay = 100ms;
+  Duration max_healthy_queue_delay = 75ms;
   // About the time that a pack adds to an operation.
   Duration min_pack_delay = 40ms;
   // Scheduling noise alone must not look like a full link to a local store.

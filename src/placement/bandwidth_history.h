@@ -29,6 +29,8 @@ class BandwidthHistory {
         std::lerp(congested_fraction_, link == LinkState::kCongested ? 1.0 : 0.0, weight);
     load_ = std::lerp(load_, static_cast<double>(operation_count) * (1.0s / elapsed),
                       std::min(1.0, 1.0 * elapsed / std::min(age_, kLoadPeriod)));
+    usual_load_ =
+        std::lerp(usual_load_, load_, std::min(1.0, 1.0 * elapsed / std::min(age_, kUsualPeriod)));
     // The moves of a merge cause a short queue, which counts as scarcity once the load has grown.
     // So the sampling noise of the two loads must not count as growth during a merge.
     const double noise = has_been_spare_ ? kLoadDeviationCount * std::sqrt(load_) : 0;
@@ -59,11 +61,18 @@ class BandwidthHistory {
                                                                       : Bandwidth::kUnknown;
   }
 
+  // Returns true while a rise of the load explains a queue, which the peers will soon have too.
+  bool IsLoadSurging() const {
+    return load_ - kLoadDeviationCount * std::sqrt(load_) > kMinSurgeFactor * usual_load_;
+  }
+
  private:
   // A link is scarce after about 2 s of queueing. One burst or one pause moves no shard.
   static constexpr Duration kAveragingPeriod = 3s;
   static constexpr double kMaxSampleWeight = 0.1;
   static constexpr Duration kLoadPeriod = 1s;
+  static constexpr Duration kUsualPeriod = 10s;
+  static constexpr double kMinSurgeFactor = 1.5;
   // A link without a queue says nothing about a load that is greater by this factor.
   static constexpr double kMaxLoadGrowthFactor = 1.3;
   static constexpr double kLoadDeviationCount = 2.5;
@@ -73,6 +82,7 @@ class BandwidthHistory {
   Duration test_start_age_{};
   Duration scarcity_end_age_{};
   double load_ = 0;
+  double usual_load_ = 0;
   double tested_load_ = 10;  // Below it, any growth may be chance.
   double busy_fraction_ = 0;
   double congested_fraction_ = 0;

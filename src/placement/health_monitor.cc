@@ -55,7 +55,7 @@ Task<> HealthMonitor::Run() {
       dependencies_.policy.RecordBacklog(now);
     }
     // The nodes of a machine take turns, since the first few may leave it enough capacity.
-    if (!has_long_queue) {
+    if (!has_long_queue || bandwidth_.IsLoadSurging()) {
       network_check_time_ = kNoDeadline;
     } else if (network_check_time_ == kNoDeadline) {
       network_check_time_ = now + runtime_.AddJitter(tuning_.min_tenure);
@@ -65,7 +65,7 @@ Task<> HealthMonitor::Run() {
       continue;
     }
     if (!dependencies_.policy.degradation().empty()
-            ? now >= recovery_time_
+            ? now >= recovery_time_ || (is_network_slow_ && GetHealthyFraction() < 0.5)
             : congestion_.HasSlowedDown() || now >= network_check_time_ ||
                   GetStoreDelay() > tuning_.slow_store_delay) {
       checks_.Spawn(CheckSuspicion());
@@ -120,7 +120,7 @@ Task<> HealthMonitor::CheckSuspicion() {
   } else if (was_degraded && !is_store_path_slow_ && IsThreadSlowUnderLoad() &&
              AreMostPeersHealthy()) {
     Degrade(dependencies_.policy.degradation());
-  } else if ((is_store_path_slow_ || GetStoreDelay() > tuning_.slow_store_delay) &&
+  } else if ((is_store_path_slow_ || (GetStoreDelay() > tuning_.slow_store_delay && !bandwidth_.IsLoadSurging())) &&
              co_await IsStorePathAnOutlier()) {
     is_store_path_slow_ = true;
     Degrade("its requests to the store are far slower than those of its peers");
@@ -198,12 +198,14 @@ Task<bool> HealthMonitor::IsNetworkAnOutlier() {
 }
 
 // While the fleet has a backlog, an evacuation would only move it, and add the loads of the shards.
-bool HealthMonitor::AreMostPeersHealthy() const {
+bool HealthMonitor::AreMostPeersHealthy() const { return GetHealthyFraction() > 0.66; }
+
+double HealthMonitor::GetHealthyFraction() const {
   const auto peers = dependencies_.members.ListLivePeers();
-  const size_t healthy_count = std::ranges::count_if(peers, [](const pb::MemberRecord* peer) {
+  const auto healthy_count = std::ranges::count_if(peers, [](const pb::MemberRecord* peer) {
     return !peer->is_congested() && !peer->is_draining();
   });
-  return healthy_count > 0 && 3 * healthy_count >= 2 * peers.size();
+  return static_cast<double>(healthy_count) / std::max(1.0, static_cast<double>(peers.size()));
 }
 
 // The node and its witnesses write objects at the same time.

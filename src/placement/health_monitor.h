@@ -60,6 +60,7 @@ class HealthMonitor {
   Task<bool> IsNetworkAnOutlier();
   Task<bool> IsStorePathAnOutlier();
   bool AreMostPeersHealthy() const;
+  double GetHealthyFraction() const;
   std::vector<std::string> DrawWitnesses();
   Duration GetStoreDelay() const;
   void Degrade(std::string reason);

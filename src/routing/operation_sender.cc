@@ -187,8 +187,9 @@ std::optional<PackQueue> OperationSender::PlanPayload(Submission& submission,
   const std::optional<PackQueue> queue =
       IsOverdue(operation) ? PackQueue::kBackground
                            : SelectPackQueue(controller_.tuning(), operation, payload.size(), path);
-  submission.request.message.set_bypasses_leader(queue && !path.is_local &&
-                                                 path.state == LinkState::kCongested);
+  submission.request.message.set_bypasses_leader(
+      queue == PackQueue::kForeground && !path.is_local &&
+      (path.state == LinkState::kCongested || path.exceeds_inline_limit));
   if (!queue && !packs_.HasOperation(operation.operation_id())) {
     return std::nullopt;
   }
