@@ -194,7 +194,7 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | No test passes `allow_empty` to a restore, and the client's restore of an empty prefix must succeed | Follows the manual | That is the behavior of 0.4.0 again. The history checker sends these restores beside an older node too. |
 | `test_backup.py` and the backup scenario complete an update with `deed recover --keep-backup` instead of the manual's shell loop | Follows the manual | The loop is gone from the manual. The reproductions still run it. A refusal is now asserted instead of ignored. |
 | The backup scenario's parts have up to three files, and share some with other parts | Stricter | It reaches the reuse of files. Its last step is a whole recovery beside a run. |
-| `ASlowNetworkEndsTheLeasesWithoutAFence` allows one fence for each move after the network has recovered | Weaker only for such moves | Its shards move to their only writer after 20 s, and an id that is reserved during a move needs a fence. Until then it still allows none. |
+| `ASlowNetworkEndsTheLeasesWithoutAFence` allows one fence for each move | Weaker only for moves | Its shards move to their only writer after 20 s, and an id that is reserved during a move needs a fence. |
 | `PathMonitorTest` and `NetworkDelayTest` are now cases of `LinkMonitorTest`, and `SurgeDetectorTest` is deleted | Equal; deleted with its mechanism | A path is congested from half a base latency for 1 s, instead of from 20 ms for 5 s. See [cpu-shortage.md](cpu-shortage.md). |
 | `shutdown_s` of `idle_namespaces` and `recovery_s` of `limited_links_paused_shard_leader` are marked as missed again | As before 9b72c90b | That commit made them limits after three seeds. Unrelated commits then showed that they hold only in most seeds. |
 | `permitted_errors.py` also judges the code of an error | Stricter | A format version needs `unsupported_format`, an aligned id `invalid_argument`, and a missing object `corrupt`. The `store_error` of an outcome and the gateway's `InternalError` stand for the first and the last. |

@@ -101,10 +101,10 @@ class Fleet {
       co_return std::nullopt;
     }
     co_await SleepUntil(response.Get().send_time);
-    if (response.Get().is_persistent && server.start_count == start_count &&
-        server.node != nullptr) {
-      ++server.idle_connection_count;
+    if (server.start_count != start_count || server.node == nullptr) {
+      co_return std::nullopt;  // The process has ended before it has sent the response.
     }
+    server.idle_connection_count += response.Get().is_persistent ? 1 : 0;
     co_return std::move(response.Get().value);
   }
 

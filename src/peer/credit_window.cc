@@ -41,6 +41,18 @@ void CreditWindow::RecordGrant(const pb::Grant& grant) {
   StartWaiters();
 }
 
+void CreditWindow::EnterTerm(uint64_t term) {
+  const TimePoint now = runtime_.GetTime();
+  if (term <= term_ || std::exchange(term_, term) == 0 ||
+      last_grant_time_ >= now - tuning_.grant_lifetime / 4) {
+    return;
+  }
+  const bool is_interrupted =
+      std::exchange(slow_start_time_, now) > now - 2 * tuning_.grant_lifetime;
+  credit_count_ = is_interrupted ? std::max<size_t>(1, credit_count_ / 2) : 1;
+  last_grant_time_ = now;
+}
+
 bool CreditWindow::ExceedsInlineLimit(uint64_t payload_bytes) const {
   return payload_bytes > inline_limit_bytes_.value_or(payload_bytes) && !IsGrantExpired();
 }

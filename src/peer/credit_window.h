@@ -41,6 +41,12 @@ class CreditWindow {
   // Applies the `grant` of a reply. A leader that is not overloaded only raises the credits.
   void RecordGrant(const pb::Grant& grant);
 
+  // Call it before a request to the leader of `term` takes its credit. After a failover, the
+  // backlogs of all callers together would delay the other shards of the new leader. So the window
+  // then starts again with one credit. If it has just done so, it keeps half of what it has gained,
+  // or terms that last a few round trips would never drain its backlog.
+  void EnterTerm(uint64_t term);
+
   // Returns true if a payload of this size should bypass the leader.
   bool ExceedsInlineLimit(uint64_t payload_bytes) const;
 
@@ -65,6 +71,8 @@ class CreditWindow {
   FairQueue waiters_{tuning_};
   bool has_had_waiter_ = false;  // Since the last call of `on_drained_`.
   TimePoint last_grant_time_ = TimePoint::min();
+  uint64_t term_ = 0;
+  TimePoint slow_start_time_ = TimePoint::min();
   TimePoint last_overload_time_ = TimePoint::min();
   std::optional<uint64_t> inline_limit_bytes_;
 };

@@ -120,7 +120,8 @@ Task<> HealthMonitor::CheckSuspicion() {
   } else if (was_degraded && !is_store_path_slow_ && IsThreadSlowUnderLoad() &&
              AreMostPeersHealthy()) {
     Degrade(dependencies_.policy.degradation());
-  } else if ((is_store_path_slow_ || (GetStoreDelay() > tuning_.slow_store_delay && !bandwidth_.IsLoadSurging())) &&
+  } else if ((is_store_path_slow_ ||
+              (GetStoreDelay() > tuning_.slow_store_delay && !bandwidth_.IsLoadSurging())) &&
              co_await IsStorePathAnOutlier()) {
     is_store_path_slow_ = true;
     Degrade("its requests to the store are far slower than those of its peers");

@@ -54,6 +54,9 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
   const FlowKey key = GetFlow(request);
   const ShardId shard(key.namespace_name);
   const std::shared_ptr<CreditWindow> window = admission_.GetWindow(key);
+  if (request.message.has_execute()) {
+    window->EnterTerm(route.term);
+  }
   CreditWindow::Credit credit(window, key.kind);
   const bool is_delayed = !credit.IsGranted() || window->credit_count() == 1;
   if (!credit.IsGranted()) {

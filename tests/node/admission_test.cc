@@ -210,6 +210,22 @@ TEST_F(ClientAdmissionTest, BacklogOfTheRootDoesNotDelayTheClientsOfASplitNamesp
   EXPECT_EQ(AdmitPublish("split"), StatusCode::kOk);
 }
 
+TEST_F(ClientAdmissionTest, NewLeaderGetsOneRequestAtATimeOnlyAfterAnOutage) {
+  const std::shared_ptr<CreditWindow> window = admission.GetWindow({"table"});
+  window->EnterTerm(1);
+  window->RecordGrant(CreateGrant(3, pb::Grant::NONE));
+  window->EnterTerm(2);
+  EXPECT_EQ(window->credit_count(), kTuning.initial_credit_count);
+  cluster.scheduler().RunFor(3s);
+  window->EnterTerm(3);
+  const CreditWindow::Credit first(window, RequestKind::kPublish);
+  const CreditWindow::Credit second(window, RequestKind::kPublish);
+  EXPECT_TRUE(first.IsGranted());
+  EXPECT_FALSE(second.IsGranted());
+  window->RecordGrant(CreateGrant(3, pb::Grant::NONE));
+  EXPECT_TRUE(second.IsGranted());
+}
+
 TEST_F(ClientAdmissionTest, OneNamespaceHoldsOnlyAShareOfTheMemory) {
   const std::string name = "busy";
   {
