@@ -28,6 +28,7 @@ constexpr double kMinLoadChange = 10;
 constexpr double kMinNewRouteLoad = 1.5;
 // An evacuation needs the store, so it is pointless to delay the exit during an outage.
 constexpr Duration kMemberListTimeout = 2s;
+constexpr size_t kMinKnownPeerCount = 16;
 // Each try avoids the receivers that the one before found to be down or draining.
 constexpr int kMaxFailedEvacuationCount = 3;
 
@@ -163,11 +164,18 @@ Task<> Balancer::Evacuate(TimePoint deadline) {
   if (session == nullptr || session->shards().empty()) {
     co_return;
   }
+  TaskScope announcement(runtime_);
   if (dependencies_.policy.is_leaving()) {
     rebalancing_.CancelAll();
     PublishRecord();
-    co_await dependencies_.gossip.ExchangeWithMany(
-        std::min(deadline, runtime_.GetTime() + kMemberListTimeout));
+    // In a large fleet, some peer is always slow or down, and a refusal corrects an outdated view.
+    const bool knows_few_peers = dependencies_.members.ListLivePeers().size() < kMinKnownPeerCount;
+    announcement.Spawn(dependencies_.gossip.ExchangeWithMany(
+        std::min(deadline, runtime_.GetTime() + kMemberListTimeout),
+        /*includes_strangers=*/knows_few_peers));
+    if (knows_few_peers) {
+      co_await announcement.Join();
+    }
   }
   for (int failure_count = 0; failure_count < kMaxFailedEvacuationCount && session->IsServing() &&
                               !session->shards().empty() && runtime_.GetTime() < deadline;) {

@@ -83,14 +83,16 @@ Task<> Gossip::Exchange(std::string address) {
   }
 }
 
-Task<> Gossip::ExchangeWithMany(TimePoint deadline) {
+Task<> Gossip::ExchangeWithMany(TimePoint deadline, bool includes_strangers) {
   TaskScope exchanges(runtime_);
   for (std::string& address : ListNeighbors()) {
     exchanges.Spawn(Exchange(std::move(address)));
   }
-  co_await ReadSeeds(deadline);
-  for (std::string& address : DrawStrangers(kMaxStrangerCount)) {
-    exchanges.Spawn(Exchange(std::move(address)));
+  if (includes_strangers) {
+    co_await ReadSeeds(deadline);
+    for (std::string& address : DrawStrangers(kMaxStrangerCount)) {
+      exchanges.Spawn(Exchange(std::move(address)));
+    }
   }
   co_await exchanges.Join(0, deadline);
 }

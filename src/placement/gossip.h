@@ -30,7 +30,7 @@ class Gossip {
   // Exchanges records with the node at `address`.
   Task<> Exchange(std::string address);
   // The same with the neighbors and a sample of the registered servers that the view lacks.
-  Task<> ExchangeWithMany(TimePoint deadline);
+  Task<> ExchangeWithMany(TimePoint deadline, bool includes_strangers = true);
 
   // Both require a verified peer (S25).
   pb::Reply Serve(const pb::Request::Gossip& digest);

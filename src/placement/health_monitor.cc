@@ -244,16 +244,19 @@ Task<bool> HealthMonitor::IsStorePathAnOutlier() {
   const Duration timeout = std::max(kOutlierFactor * (runtime_.GetTime() - start_time),
                                     tuning_.slow_store_delay * 3 / 4);
   // A witness makes one write. Further ones at once would make an equal link look slower.
+  // They get the whole timeout too, since the first may have met one slow machine of the store.
   if (!co_await own_write.Wait(start_time + timeout / 2)) {
     for (size_t index = 1; index < kWitnessCount; ++index) {
       scope.Spawn(SetFuture(dependencies_.store_check.Write(kNoDeadline), own_write));
     }
   }
-  const bool is_timely = co_await own_write.Wait(start_time + timeout) && own_write.Get().ok();
+  const bool is_timely =
+      co_await own_write.Wait(start_time + timeout * 3 / 2) && own_write.Get().ok();
   // In a brownout, a witness may be five times as fast by chance. The log then has advanced.
   const Duration min_log_delay = std::max(tuning_.slow_store_delay, timeout * 3 / 2);
   // After a slow witness, even a log that has not advanced is still below `min_log_delay`.
-  if (!is_timely && !is_store_path_slow_ && GetStoreDelay() > tuning_.slow_store_delay + timeout) {
+  if (!is_timely && !is_store_path_slow_ &&
+      GetStoreDelay() > tuning_.slow_store_delay + timeout * 3 / 2) {
     co_await Sleep(runtime_, std::max(min_log_delay - GetStoreDelay(), Duration::zero()));
   }
   co_return !is_timely && AreMostPeersHealthy() && !IsLimited(dependencies_.pool) &&

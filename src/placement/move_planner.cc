@@ -26,6 +26,8 @@ constexpr int kReturnTenureFactor = 10;
 // A move pauses the callers of its shard. While the fleet recovers from an evacuation, a plan that
 // only saves cost moves at most this load.
 constexpr double kMaxConsolidationLoad = 40;
+// A move costs over a hundred store requests, which a lighter shard hardly repays.
+constexpr double kMinReturnLoadFraction = 0.125;
 // Even an idle shard takes time to move, so an evacuation spreads those too.
 constexpr double kMinEvacuationLoad = 2;
 
@@ -162,10 +164,11 @@ MovePlanner::Node* MovePlanner::FindCheapestWriter(const LedShard& shard, double
 
 void MovePlanner::PlanReturnToWriters(const std::vector<LedShard>& shards, double load) {
   for (const LedShard& shard : shards) {
-    Node* writer =
-        shard.tenure < tuning_.min_tenure || SumValues(shard.operation_counts) < kMinOperationCount
-            ? nullptr
-            : FindCheapestWriter(shard, -kCountDeviationCount);
+    Node* writer = shard.tenure < tuning_.min_tenure ||
+                           shard.load < kMinReturnLoadFraction * tuning_.busy_load ||
+                           SumValues(shard.operation_counts) < kMinOperationCount
+                       ? nullptr
+                       : FindCheapestWriter(shard, -kCountDeviationCount);
     if (writer != nullptr &&
         GetLinkCost(shard, *writer, -kCountDeviationCount) <
             kMaxLinkCostFraction *

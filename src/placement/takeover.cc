@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -96,6 +97,14 @@ Task<Result<Takeover::State>> Takeover::Delegate(TimePoint deadline) {
     suspect_address_ = own_address_;
   }
   if (suspect_address_.empty() || goal_ != Goal::kAnyLeader) {
+    co_return State::kReadingBinding;
+  }
+  // A node that has left has given its shards away, so the binding names their leaders. Asking its
+  // successors would take several new connections.
+  if (first_probed_term_ == 0 && suspect_address_ != own_address_ &&
+      std::ranges::any_of(dependencies_.members.records(), [this](const auto& entry) {
+        return entry.second.is_draining() && entry.second.address() == suspect_address_;
+      })) {
     co_return State::kReadingBinding;
   }
   delegated_address_ = suspect_address_;
