@@ -54,3 +54,18 @@ against 15 to 50 ms elsewhere. Their writes took three to six times as long, whi
 A node now also degrades itself after such a queue. The nodes of a machine wait for different times, so that some stay if the first have freed enough CPU time.
 In `starved_machine`, the other callers' p99 in the last 5 s is 206 and 205 ms, instead of 1,588 and 1,600. That of its own callers is 209 and 222, instead of 2,334 and 3,142.
 Shedding only its tables was not built: the callers of one machine are 3% of the fleet's calls, and would still decide its p99.
+
+## Corrections from the real fleet
+
+| Observation | Change |
+|---|---|
+| Machines with a median transit of 90 to 130 ms kept their tables, and healthy ones had 6 to 45. | The threshold is 75 ms instead of 100. |
+| Without any hedge, their log writes had a p99 of 1.4 to 3.9 s. An earlier run with hedges and the same median had about half of that. The model loses no packets. | Only the first hedge is omitted. |
+| One starved machine of the store made 26 nodes degrade themselves. | The second and third test writes get the whole timeout. |
+| In a rolling restart of ten nodes a second, each was down for 10 to 20 s. | See below. |
+
+None of these changes has run on the fleet. A simulated restart takes 3.2 s: 1.4 for the moves, 1.0 to close the log, and 0.8 to start, in about 35 serial round trips.
+On the fleet many of them need a new connection, the node first waits up to 10 s for its running calls, and it waited up to 2 s for 25 peers, 16 of which were down.
+It now waits for no peer if it knows 16. A caller whose leader has announced its exit reads the binding, instead of pinging several successors on new connections.
+Shards below a load of 10 no longer return to their writers. Handing over during the wait for running calls was not built. The handshakes of the new mesh remain:
+ten restarts a second cost about 36 cores.

@@ -7,16 +7,19 @@ failed the reads of all others. All figures below are from `deed-load-sim`, with
 
 ## Design
 
-`src/flow` has no I/O, and `FlowTuning` lists its constants, apart from those of `RateController`, `LatencyTracker` and `PathMonitor`.
+`src/flow` has no I/O, and `FlowTuning` lists its constants, apart from those of `RateController` and `LatencyTracker`. Both simulators vary them.
 
 | Part | Replaces |
 |---|---|
-| `LinkMonitor` | `IsBandwidthScarce`, and the repeat budget as a signal |
+| `LinkMonitor` | `IsBandwidthScarce`, the repeat budget as a signal, `PathMonitor` and `NetworkDelay` |
 | `RedundancyBudget` | The budgets for retries, early hedges, large hedges and repeats, and `HedgeLimit` |
-| `BacklogLimit` | The transit-delay limit, and the time that a credit wait reserved on a congested network |
+| One background pack at a time | `BacklogLimit`, the transit-delay limit, and the time that a credit wait reserved on a congested network |
 
-The 18 mechanisms, with `SurgeDetector`, are now 14, and the early bypass adds one. The controllers in `src/attempt`, `src/peer` and `src/flow` have about 2,860 lines, against 2,463 in 0.4.0,
-so the target of fewer lines is missed. `PathMonitor`, the failure detector's `IsNetworkCongested` and `SurgeDetector` are still separate signals.
+`SurgeDetector` is deleted. Two of its uses were needed: no move for 5 s after a takeover, which is now part of a node's backlog, and no degradation during a rise of the load,
+which `BandwidthHistory` now reports. Without the second, one seed of `burst_on_limited_links` degraded a node, and had 27 times the usual p99 afterwards.
+
+The target of fewer lines is missed. All of `src/flow`, the admission, credit and queue files of `src/peer`, the budgets, limiters and controller of `src/attempt`, and `SurgeDetector` have
+2,453 lines together. The same selection had 2,289 in 0.4.0, and 2,744 before `LinkMonitor` became the only signal.
 
 ## Each mechanism turned off
 
@@ -46,6 +49,20 @@ These runs used an intermediate build. Latencies are the publish p99 in ms.
 
 The memory budget was not turned off. Without repeats, the brownout's p99 was 367 before the budgets were merged. The probable cause is that hedged reads use up the shared requests.
 
+A second pass followed the background packs below. Latencies after an outage are `recovered_p99_ms` of `store_outage_on_limited_links`, which is 593 and 583 with everything.
+
+| Mechanism | Without it | Result |
+|---|---|---|
+| Overdue payloads use packs | 6,463 and 5,785 after an outage | Kept |
+| Payloads wait while the own log is late | 559 and 708 | Deleted |
+| A late segment ends the headroom | 609 and 524 | Deleted |
+| One credit after a timeout | 643 and 586; `overloaded_table` 3,321 instead of 4,979, without the slow start too | Deleted |
+| Credits by the log's delay | 673 and 558; a burst drains at 0.73 and 0.74 instead of 0.92 and 0.87 | Kept |
+| Slow start at a new leader | The other shards of `default_split_killed_leader` have 1.21 to 1.38 times their p99, instead of 1.08 to 1.21, in four seeds. `limited_links_partition` has 2,656 instead of 3,351. | Kept |
+| Inline limit | `hot_table` commits 60% instead of 68% | Kept |
+| Bypass of a congested leader | The p99 of `burst_on_limited_links` is 6,360 and 4,615 instead of 4,234 and 3,719. `one_table_congested_link` has 4,704 instead of 9,188. | Kept; it also starts splits |
+| The link's delay in the hedge delay | 677 and 555 | Kept for slow links, which these scenarios lack |
+
 ## The backlog
 
 An operation is overdue if its id is 2 s old and its node has lately had a timeout. The table has the p99 of the calls that start 10 to 15 s after the fault, and the drain rate as
@@ -62,10 +79,43 @@ a fraction of the links' spare rate, in the same intermediate build.
 The chosen target is 3 latencies. It favors new calls, and misses the drain rate: links share their bandwidth equally, so a backlog that fills them delays new calls.
 `recovery_s` is noisy, since it compares every window with one baseline of a few seconds. One run without any burst had 68 s.
 
+### One background pack at a time
+
+That limit followed the latency of whole operations. On the real fleet, one slow leader therefore shrank it for all others: 1,818 operations a second waited in it, and
+1,989 timed out. The merges of the backlog's parts also passed it by. It is deleted. On a busy link, the packs of merge outputs and overdue payloads now take turns, so the
+backlog is one transfer that needs no controller.
+
+| Seed 1 | The limit | One pack at a time |
+|---|---|---|
+| After a burst: the usual p99; drain rate | After 28 s; 0.62 | Within 10 s; 0.92 |
+| After an outage | After 50 s; 0.77 | After 20 s; 1.21 |
+
+Packs of 512 KiB drained more slowly (0.99 after an outage), and 1 MiB was no better than 2 MiB. From 10 to 30 s after an outage, the p99 is 1.26 to 1.47 times the usual one,
+against a target of 1.25: one further transfer halves the bandwidth of a new one. The drain rate after a burst is 0.29 to 1.37 in five seeds, since its last call decides it.
+The price is paid by merges, whose p99 during the burst is 11 to 25 s.
+
+### Open: a busy log after a short outage
+
+In `target_one_table --fault store_outage --fault-duration 5`, nothing commits until 10 s after the outage began, as before these changes. The node then sends only a few requests a second.
+The probable cause is that the lost requests of 64 segments and their checks hold all 128 connections until their inactivity timeout.
+
 ## Steady latency
 
 No remedy brought `limited_links` from about 96 / 235 to 90 / 180: a minimum of repeats gave 240 and 249, shorter flush intervals 235 and 249, and packs from 100 KB 244 and 253.
 A bare PUT has a p99 of 200 ms, and repeats that would hide it queue on the link. In `target_brownout`, a flush interval of 0.3 latencies gave 228 and 255 for 21% more cost, and three repeats 249 and 269.
+
+With the later bypass, `limited_links` has about 99 / 220. About 1% of its parts exceed 256 KiB and take two serial writes, and the links have no room for repeats.
+
+| Remedy | Seeds 1 to 3 |
+|---|---|
+| Packs for merges whatever the link's state, and from 96 KiB | 90 / 249, 89 / 246 |
+| The same with a least headroom for repeats | 94 / 263, 92 / 251 |
+| A flush interval of 0.43 latencies instead of 0.9 | p99 228, 228 and 208, for 15% more cost |
+| 0.25 latencies, and packs for all merges | 89 to 91 / 196 to 228, for 60% more cost |
+
+`target_reference --nodes 32 --link-mib 400 --warmup 18 --duration 5`, with one seed, had 79 / 138 at $0.90 with 11 logs. A capacity of 1,800 gave 81 / 138 at $0.72 with 6 logs, and
+twice the flushes 74 / 134 at $0.81. The capacity is now 1,400, the least that needs two logs in a zone. `target_brownout --warmup 20` has 249, 257 and 265. With its own
+warm-up, the logs merge during the brownout, where a move takes a second.
 
 ## Timeouts
 

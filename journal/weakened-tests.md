@@ -209,3 +209,7 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `operation_id_scenario.cc` skips `CloseClaimLease` in half of its releases | Stricter | It again requests the unloader's kind of release. |
 | `test_segment_before_a_seal_is_discarded_only_on_request` restarts the node after the deletion | Equal, with a new test | `test_segment_before_a_seal_is_deleted_under_a_running_node` has the earlier case. That node has the records, so it must resolve the exact version, and report the files as corrupt. |
 | `LoopbackCluster` and `large_file.py` give the emulator more threads | Another benchmark | One thread limited a large publish to 0.7 GB/s. Other users keep one thread. |
+| `NewLeaderGetsOneRequestAtATimeOnlyAfterAnOutage` records a grant instead of a success | Equal | The window now takes the time of its last grant for that of the last success. |
+| `KnownBugClockThatIsAheadWakesANamespaceInEveryPass` must pass | Stricter | The bug is fixed. |
+| The load simulator's client gets no response from a process that is killed before it has sent it | Equal | Such a response made a read start while all nodes were dead, which then counted as a failed call. |
+| `report_collapse` bounds the p99 from 60 s after the fault, and no longer accepts a backlog that drains | Stricter | |
