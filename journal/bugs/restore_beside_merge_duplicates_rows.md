@@ -16,3 +16,15 @@ A merge that removes its sources in a later transaction than it binds its output
 
 **Tests.** `test_undo_of_a_merge_binds_its_sources_only_without_its_output`, which fails with the programs before the fix, and `UndoOfARemovalBindsNoSourceOfALaterMerge`,
 `StateOlderThanTheFeedIsNotRestoredBesideNewerParts` and `UndoOfAMergeBindsNoSourceBesideItsOutput` in `restore_test.cc`.
+
+## Drops hid the successors
+
+An independent tester found two more cases. The check skipped every name that a drop had covered since the state, so it missed a merge that was followed by a drop and its undo, and a transaction with a drop and a put.
+It now reads the feed for those names too, and a name stays a successor after its removal. Test: `ADropDoesNotHideTheSuccessorOfAPart`.
+
+Two cases remain, and the README lists them.
+
+| Case | Why no check is possible | Mitigation |
+|---|---|---|
+| The output and the removal are in two transactions, or in two namespaces | The log equals that of an insert and an unrelated removal, whose undo is the purpose of `--keep-existing` | Without that option, a restore refuses any target with other parts |
+| A drop has followed the state, and the feed has expired | Refusing would prevent the undo of a day-old drop beside new inserts. A lasting record would need the sources of each merge in its output. | The same |

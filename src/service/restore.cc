@@ -299,7 +299,7 @@ class Restorer {
     std::vector<AbsentPart> parts;
     std::vector<ExistingPart> pairs;
     std::vector<std::string> unrecorded_names;
-    std::vector<std::string> removed_names;  // Those of them that no drop has covered.
+    std::optional<std::string> undropped_name;  // The first of them that no drop has covered.
     const std::optional<pb::DropFence> state_fence = GetStateFence(record_.run().revision());
     for (size_t index = 0; index < page.size(); ++index) {
       const PartInfo& part = page[index];
@@ -319,8 +319,8 @@ class Restorer {
         parts.push_back({part});
         if (!is_restarted && !record_.run().restarts()) {
           unrecorded_names.push_back(part.name);
-          if (!state_fence || !dropped.IsDroppedSince(*state_fence, part)) {
-            removed_names.push_back(part.name);
+          if (!undropped_name && (!state_fence || !dropped.IsDroppedSince(*state_fence, part))) {
+            undropped_name = part.name;
           }
         }
       } else if (record_.run().requires_processed_names()) {
@@ -328,16 +328,16 @@ class Restorer {
       }
     }
     DEED_CO_RETURN_IF_ERROR(co_await CheckLegacyRecords(unrecorded_names));
-    DEED_CO_RETURN_IF_ERROR(co_await CheckSuccessors(unrecorded_names, std::move(removed_names)));
+    DEED_CO_RETURN_IF_ERROR(
+        co_await CheckSuccessors(std::move(unrecorded_names), std::move(undropped_name)));
     DEED_CO_RETURN_IF_ERROR(co_await CompareParts(core_, request_, pairs));
     DEED_CO_RETURN_IF_ERROR(co_await PrepareCopies(std::move(previous_parts), parts));
     co_return parts;
   }
 
   // Without `keeps_existing`, the check of the target has found any successor.
-  // `removed_names` are the `absent_names` that no drop of the target has covered.
-  Task<Status> CheckSuccessors(const std::vector<std::string>& absent_names,
-                               std::vector<std::string> removed_names) {
+  Task<Status> CheckSuccessors(std::vector<std::string> absent_names,
+                               std::optional<std::string> undropped_name) {
     if (absent_names.empty() || !request_.keeps_existing) {
       co_return Status();
     }
@@ -348,11 +348,11 @@ class Restorer {
         co_return co_await successors_->RequireNoOtherParts(absent_names.front());
       }
     }
-    if (is_transferred_ || removed_names.empty() ||
-        request_.namespace_name != request_.to_namespace) {
+    if (is_transferred_ || request_.namespace_name != request_.to_namespace) {
       co_return Status();
     }
-    co_return co_await successors_->CheckAbsentNames(std::move(removed_names));
+    co_return co_await successors_->CheckAbsentNames(std::move(absent_names),
+                                                     std::move(undropped_name));
   }
 
   // Version 0.4 kept no history of drops, so an absent name is not known to be merged.

@@ -1,8 +1,8 @@
 #include "service/restore_successors.h"
 
 #include <algorithm>
-#include <map>
 #include <ranges>
+#include <set>
 #include <string_view>
 
 #include "base/names.h"
@@ -12,25 +12,6 @@
 
 namespace deed {
 namespace {
-
-// Returns a bound successor of the first version of each removed name, or an empty name.
-std::map<std::string_view, std::string_view> FindSuccessors(
-    const std::vector<ChangeEntry>& removals) {
-  std::map<std::string_view, std::string_view> successors;
-  for (const ChangeEntry& entry : std::views::reverse(removals)) {
-    std::string_view successor;
-    for (const PartInfo& output : entry.added) {
-      const auto later = successors.extract(output.name);
-      if (successor.empty()) {
-        successor = later.empty() ? std::string_view(output.name) : later.mapped();
-      }
-    }
-    for (const RemovedPart& source : entry.removed) {
-      successors[source.name] = successor;
-    }
-  }
-  return successors;
-}
 
 Status MakeSuccessorError(std::string_view name, const std::string& cause) {
   return MakeError(StatusCode::kPreconditionFailed,
@@ -42,30 +23,65 @@ Status MakeSuccessorError(std::string_view name, const std::string& cause) {
 
 }  // namespace
 
-Task<Status> SuccessorCheck::CheckAbsentNames(std::vector<std::string> names) {
-  // A busy namespace always has a further change, which might remove the successor.
+// A name stays a successor after its removal, since the undo of a drop may bind its rows again.
+void SuccessorCheck::FindSuccessors() {
+  successors_.clear();
+  std::set<std::string_view> later_names;  // Those that a later entry has bound or removed.
+  // For each name: itself or a later successor, if that is bound now.
+  std::map<std::string_view, std::string_view> bound_names;
+  for (const ChangeEntry& entry : std::views::reverse(entries_)) {
+    Successor successor{.has_outputs = !entry.added.empty()};
+    for (const PartInfo& output : entry.added) {
+      if (later_names.insert(output.name).second) {
+        bound_names[output.name] = output.name;
+      }
+      if (const auto bound = bound_names.find(output.name); bound != bound_names.end()) {
+        successor.bound_name = bound->second;
+      }
+    }
+    for (const RemovedPart& source : entry.removed) {
+      later_names.insert(source.name);
+      successors_[source.name] = successor;
+      if (!successor.bound_name.empty()) {
+        bound_names.try_emplace(source.name, successor.bound_name);
+      }
+    }
+  }
+}
+
+Task<Status> SuccessorCheck::CheckAbsentNames(std::vector<std::string> names,
+                                              std::optional<std::string> undropped_name) {
+  // A busy namespace always has a further change, which might remove or bind the successor.
   const TimePoint deadline = runtime_.GetTime() + ClampTimeout(request_.timeout) / 4;
-  for (bool has_changes = true;;) {
-    const auto successors = FindSuccessors(removals_);
-    const auto replaced = std::ranges::find_if(names, [&](const std::string& name) {
-      return successors.contains(name) && !successors.at(name).empty();
-    });
-    if (replaced != names.end() && (!has_changes || runtime_.GetTime() >= deadline)) {
+  const auto is_removed = [&](const std::string& name) { return successors_.contains(name); };
+  const auto has_outputs = [&](const std::string& name) {
+    return is_removed(name) && successors_.at(name).has_outputs;
+  };
+  const auto is_replaced = [&](const std::string& name) {
+    return is_removed(name) && !successors_.at(name).bound_name.empty();
+  };
+  for (bool has_changes = true; !is_feed_expired_;) {
+    const bool is_last_page = !has_changes || runtime_.GetTime() >= deadline;
+    if (const auto replaced = std::ranges::find_if(names, is_replaced);
+        replaced != names.end() && is_last_page) {
       runtime_.Count<"restore.refused_successors">();
       co_return MakeSuccessorError(
-          *replaced, fmt::format("part {} has replaced it", QuoteText(successors.at(*replaced))));
+          *replaced,
+          fmt::format("part {} has replaced it", QuoteText(successors_.at(*replaced).bound_name)));
     }
-    const auto is_removed = [&](const std::string& name) { return successors.contains(name); };
-    if (replaced == names.end() && (!has_changes || std::ranges::all_of(names, is_removed))) {
+    if (!has_changes || (std::ranges::all_of(names, is_removed) &&
+                         (is_last_page || std::ranges::none_of(names, has_outputs)))) {
       co_return Status();
     }
     const Result<bool> result = co_await ReadNextChanges();
     // The state may be older than the feed, or that of a time in a split namespace.
-    if (result.code() == StatusCode::kExpired || result.code() == StatusCode::kInvalidArgument) {
-      co_return co_await RequireNoOtherParts(names.front());
+    is_feed_expired_ =
+        result.code() == StatusCode::kExpired || result.code() == StatusCode::kInvalidArgument;
+    if (!is_feed_expired_) {
+      DEED_CO_ASSIGN_OR_RETURN(has_changes, result);
     }
-    DEED_CO_ASSIGN_OR_RETURN(has_changes, result);
   }
+  co_return undropped_name ? co_await RequireNoOtherParts(*undropped_name) : Status();
 }
 
 Task<Result<bool>> SuccessorCheck::ReadIsTransferred() {
@@ -78,10 +94,17 @@ Task<Result<bool>> SuccessorCheck::ReadNextChanges() {
   DEED_CO_ASSIGN_OR_RETURN(
       ChangePage page, co_await core_.ReadChanges({request_.namespace_name, feed_revision_, 0ms}));
   feed_revision_ = std::move(page.revision);
+  const size_t entry_count = entries_.size();
+  const auto was_removed = [&](const PartInfo& part) { return successors_.contains(part.name); };
   for (ChangeEntry& entry : page.changes) {
-    if (!entry.removed.empty()) {
-      removals_.push_back(std::move(entry));
+    if (!entry.removed.empty() || std::ranges::any_of(entry.added, was_removed)) {
+      for (const RemovedPart& part : entries_.emplace_back(std::move(entry)).removed) {
+        successors_.try_emplace(part.name);
+      }
     }
+  }
+  if (entries_.size() > entry_count) {
+    FindSuccessors();
   }
   co_return !page.changes.empty();
 }
@@ -104,7 +127,9 @@ Task<Status> SuccessorCheck::RequireNoOtherParts(const std::string& absent_name)
   }
   DEED_CO_RETURN_IF_ERROR(status);
   feed_revision_ = current.revision;
-  removals_.clear();
+  is_feed_expired_ = false;
+  entries_.clear();
+  successors_.clear();
   co_return Status();
 }
 

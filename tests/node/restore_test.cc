@@ -288,6 +288,26 @@ TEST_F(RestoreTest, StateOlderThanTheFeedIsNotRestoredBesideNewerParts) {
   EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(3));
 }
 
+TEST_F(RestoreTest, ADropDoesNotHideTheSuccessorOfAPart) {
+  ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
+  const Result<View> view = GetNode().Run(GetNode().core().OpenView({"t"}));
+  ASSERT_TRUE(view.ok());
+  MergeFirstParts();
+  RestoreRequest undo{.namespace_name = "t", .to_namespace = "t", .keeps_existing = true};
+  RestoreRequest before_merge = undo;
+  before_merge.revision = view->revision;
+  undo.before = CommitMutations({Drop{"t"}});
+  ASSERT_TRUE(Restore(undo).ok());
+  EXPECT_EQ(Restore(before_merge).code(), StatusCode::kPreconditionFailed);
+
+  undo.before = CommitMutations({Drop{"t"}, CreatePut(GetNode(), "t", "replacement")});
+  EXPECT_EQ(Restore(undo).code(), StatusCode::kPreconditionFailed);
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("replacement"));
+  CommitMutations({Remove{"t", "replacement"}});
+  ASSERT_TRUE(Restore(undo).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("merged"));
+}
+
 TEST_F(RestoreTest, DropOfOtherNamesDoesNotEndARestore) {
   const RestoreRequest request = FillAndDrop(1500);
   ASSERT_TRUE(Restore(request, TimePoint()).ok());
