@@ -54,3 +54,8 @@ The counters of that run point at the shared table. 614 fences a second (S110) e
 operations. A fence follows a takeover, and 5,000 releases went to nodes that "got no answer". New peer connections took 459 ms at the median, which exceeds the timeout of a ping.
 
 One machine cannot hold 300 nodes at this rate. So the standard fleet runs without events, with one suspect removed at a time: plain ids, the split, the shared table and the I/O threads.
+
+## Do the events hold?
+
+With the healthy fleet stable again, the next question is issue-sized: which stage delays the callers while a leader is killed, all nodes restart, and a zone is lost?
+Only the standard fleet has a split table with 300 callers, and a mesh of connections that a restart must rebuild.
