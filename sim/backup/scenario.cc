@@ -397,10 +397,7 @@ class BackupScenario {
     scheduler_.RunFor(random_.DrawDuration(1ms, 2s));
     backup.Resume();
     WaitForExit(backup);
-    WaitForExit(recovery);
-    if (!recovery.exit_status().ok()) {  // The run has claimed the destination after it.
-      ExpectSuccess(StartProcess(kBackupOwnerPrefix, {&destination_}, RecoverDestination));
-    }
+    ExpectSuccess(recovery);
   }
 
   void CheckRecoveredPool() {

@@ -41,7 +41,8 @@ class BackupRun {
     co_await views.ReleaseViews();
     DEED_CO_RETURN_IF_ERROR(copy_status);
     DEED_CO_RETURN_IF_ERROR(co_await AdvanceSourceMarker(source_, destination_));
-    DEED_CO_RETURN_IF_ERROR(co_await SwitchNamespaces(destination_, plans_, options_));
+    DEED_CO_RETURN_IF_ERROR(
+        co_await SwitchNamespaces(destination_, plans_, FormatJson(report_), options_));
     DEED_CO_RETURN_IF_ERROR(co_await destination_.CompleteRun(FormatJson(report_)));
     co_return report_;
   }
@@ -178,6 +179,19 @@ class BackupRun {
   Json report_;
 };
 
+// The recovery would remove the staged parts, which may be the only copies that remain.
+Task<Status> CheckFirstRunHasSwitched(const NodeClient& pool) {
+  DEED_CO_ASSIGN_OR_RETURN(const std::string report, co_await ReadReportOfContent(pool));
+  DEED_CO_ASSIGN_OR_RETURN(const auto names, co_await pool.ListNamespaces(""));
+  DEED_CO_ASSIGN_OR_RETURN(const auto claim, co_await pool.FindPart(kBackupNamespace, kClaimName));
+  if (!claim || !report.empty() || std::ranges::any_of(names, IsUserNamespace)) {
+    co_return Status();
+  }
+  co_return Status(StatusCode::kPreconditionFailed,
+                   "no run of the backup has completed, so it has no state to recover; repeat the "
+                   "backup, which continues with the parts that it has copied");
+}
+
 }  // namespace
 
 Task<Status> CheckPrefixSelectsNamespace(const NodeClient& source, std::string prefix) {
@@ -210,10 +224,13 @@ Task<Result<Json>> UpdateDestination(const NodeClient& source, Destination& dest
 
 Task<Result<Json>> RecoverBackup(const NodeClient& pool, bool keeps_backup) {
   Destination destination(pool, BackupOptions().undo_period);
+  if (!keeps_backup) {
+    DEED_CO_RETURN_IF_ERROR(co_await CheckFirstRunHasSwitched(pool));
+  }
   // S161: otherwise a run could enable its transactions after these were read.
-  DEED_CO_RETURN_IF_ERROR(co_await destination.ClaimForRecovery());
+  DEED_CO_RETURN_IF_ERROR(co_await destination.ClaimForRecovery(keeps_backup));
   DEED_CO_RETURN_IF_ERROR(co_await CompletePendingSwitches(destination));
-  DEED_CO_ASSIGN_OR_RETURN(const std::string report, co_await ReadStoredReport(pool));
+  DEED_CO_ASSIGN_OR_RETURN(const std::string report, co_await ReadReportOfContent(pool));
   if (!keeps_backup) {
     DEED_CO_RETURN_IF_ERROR(co_await destination.EndBackup());
   }

@@ -21,6 +21,10 @@ namespace {
 
 constexpr const char* kAssemblyPrefix = ".deed-backup/";
 constexpr const char* kReportName = "completed";
+// The report of a run that has switched, or enabled its transactions, and has not completed.
+constexpr const char* kSwitchedReportName = "switched";
+// Keeps runs, also with --adopt, from overwriting a pool that replaces its source.
+constexpr const char* kRecoveryMarkerName = "recovered";
 constexpr const char* kReportPath = "report.json";
 constexpr const char* kSourceAttribute = "source_pool_id";
 constexpr const char* kUrlAttribute = "source_url";
@@ -40,6 +44,11 @@ Status RequireClaimed(const Result<bool>& is_claimed) {
   return is_claimed.ok() && !*is_claimed
              ? Status(StatusCode::kUnavailable, "other runs keep claiming the destination")
              : is_claimed.status();
+}
+
+Result<Put> CreateRecoveryMarker(const NodeClient& pool) {
+  DEED_ASSIGN_OR_RETURN(Upload upload, PartUploader::CreateEmptyUpload(pool));
+  return Put{kBackupNamespace, kRecoveryMarkerName, std::move(upload), {}, /*overwrite=*/true};
 }
 
 bool IsBackupNamespace(std::string_view namespace_name) {
@@ -88,6 +97,13 @@ Status MakeLostClaimError() {
 
 Task<Result<std::string>> ReadStoredReport(const NodeClient& pool) {
   return pool.ReadFileOrEmpty(kBackupNamespace, kReportName, kReportPath);
+}
+
+Task<Result<std::string>> ReadReportOfContent(const NodeClient& pool) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const std::string report,
+      co_await pool.ReadFileOrEmpty(kBackupNamespace, kSwitchedReportName, kReportPath));
+  co_return report.empty() ? co_await ReadStoredReport(pool) : report;
 }
 
 Result<std::string> GetBoundVersion(const Result<Outcome>& outcome) {
@@ -150,6 +166,14 @@ Task<Result<bool>> Destination::ClaimIfElected(const NodeClient& source,
                         source_pool.id);
   }
   DEED_CO_ASSIGN_OR_RETURN(const auto claim, co_await pool_.FindPart(kBackupNamespace, kClaimName));
+  // A recovery that starts after this read replaces the claim, which refuses this run's.
+  DEED_CO_ASSIGN_OR_RETURN(const auto recovery_marker,
+                           co_await pool_.FindPart(kBackupNamespace, kRecoveryMarkerName));
+  if (recovery_marker) {
+    co_return MakeError(StatusCode::kPreconditionFailed,
+                        "the destination has been recovered, and a run would undo its changes "
+                        "since then; choose another destination");
+  }
   // The claim of a recovery that has found none has no attributes.
   claim_attributes_ = claim ? claim->attributes : Attributes();
   DEED_CO_RETURN_IF_ERROR(
@@ -164,17 +188,21 @@ Task<Result<bool>> Destination::ClaimIfElected(const NodeClient& source,
   co_return co_await ReplaceClaim(claim, std::move(election));
 }
 
-Task<Status> Destination::ClaimForRecovery() {
+Task<Status> Destination::ClaimForRecovery(bool keeps_backup) {
   DEED_CO_ASSIGN_OR_RETURN(const bool is_backup, co_await CanHavePendingSwitches(pool_));
   if (!is_backup) {
     co_return Status(StatusCode::kPreconditionFailed,
                      "the pool is no backup, or it has been recovered already");
   }
-  co_return co_await pool_.RunWithRetries([this]() -> Task<Status> {
+  co_return co_await pool_.RunWithRetries([&]() -> Task<Status> {
     DEED_CO_ASSIGN_OR_RETURN(const auto claim,
                              co_await pool_.FindPart(kBackupNamespace, kClaimName));
     claim_attributes_ = claim ? claim->attributes : Attributes();
-    co_return RequireClaimed(co_await ReplaceClaim(claim, {CreateRosterDrop()}));
+    std::vector<Mutation> mutations{CreateRosterDrop()};
+    if (!keeps_backup) {
+      DEED_CO_ASSIGN_OR_RETURN(mutations.emplace_back(), CreateRecoveryMarker(pool_));
+    }
+    co_return RequireClaimed(co_await ReplaceClaim(claim, std::move(mutations)));
   });
 }
 
@@ -295,11 +323,16 @@ Task<Status> Destination::RemoveRestoreRecords() const {
   co_return status.code() == StatusCode::kPreconditionFailed ? Status() : status;
 }
 
+Task<Result<Put>> Destination::CreateSwitchedReport(std::string report) const {
+  return CreateRecord(kSwitchedReportName, kReportPath, std::move(report));
+}
+
 Task<Status> Destination::CompleteRun(std::string report) const {
   DEED_CO_RETURN_IF_ERROR(co_await RemoveRestoreRecords());
   DEED_CO_ASSIGN_OR_RETURN(const Put record,
                            co_await CreateRecord(kReportName, kReportPath, std::move(report)));
-  DEED_CO_RETURN_IF_ERROR(co_await CommitFenced({record}));
+  DEED_CO_RETURN_IF_ERROR(co_await CommitFenced(
+      {record, Remove{kBackupNamespace, kSwitchedReportName, {}, /*ignore_missing=*/true}}));
   DEED_CO_RETURN_IF_ERROR(
       co_await CommitFenced({Drop{kBackupNamespace, kStagedPrefix, /*is_permanent=*/true}}));
   co_return co_await RemoveAssembledStates();
@@ -307,7 +340,8 @@ Task<Status> Destination::CompleteRun(std::string report) const {
 
 Task<Status> Destination::EndBackup() const {
   DEED_CO_RETURN_IF_ERROR(co_await RemoveAssembledStates());
-  co_return co_await CommitFenced({Drop{kBackupNamespace, "", /*is_permanent=*/true}});
+  DEED_CO_ASSIGN_OR_RETURN(const Put marker, CreateRecoveryMarker(pool_));
+  co_return co_await CommitFenced({Drop{kBackupNamespace, "", /*is_permanent=*/true}, marker});
 }
 
 Task<Status> Destination::RemoveAssembledStates() const {

@@ -37,6 +37,9 @@ Status MakeLostClaimError();
 // Returns the JSON of the report of the latest complete run, or no bytes if there is none.
 Task<Result<std::string>> ReadStoredReport(const NodeClient& pool);
 
+// Likewise for the run whose state the pool has once its stored transactions are committed.
+Task<Result<std::string>> ReadReportOfContent(const NodeClient& pool);
+
 // Returns the version of the only name that the transaction has bound. A refusal is transient.
 Result<std::string> GetBoundVersion(const Result<Outcome>& outcome);
 
@@ -64,7 +67,8 @@ class Destination {
   Task<Result<bool>> ClaimIfElected(const NodeClient& source, const SourceLocation& location,
                                     bool adopts, std::vector<Mutation> election);
   // Like Claim, without a source. Fails unless the pool has a claim or enabled transactions.
-  Task<Status> ClaimForRecovery();
+  // Without `keeps_backup`, no run claims the pool afterwards.
+  Task<Status> ClaimForRecovery(bool keeps_backup);
   // Fails with kPreconditionFailed after a later run's Claim.
   Task<Status> CheckClaim() const;
 
@@ -84,6 +88,9 @@ class Destination {
   // Keeps the current state of a user's namespace restorable for the undo period. Call it before
   // the switch of that namespace, which may follow a mistaken drop in the source.
   Task<Status> RetainState(std::string namespace_name) const;
+
+  // Commit the result with the transaction after which a recovery yields the state of this run.
+  Task<Result<Put>> CreateSwitchedReport(std::string report) const;
 
   // Stores `report`, and removes the staged parts and the assembled states of all runs.
   Task<Status> CompleteRun(std::string report) const;

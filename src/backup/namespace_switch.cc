@@ -189,8 +189,11 @@ Task<Status> CommitSwitch(const Destination& destination, Batch batch) {
 }  // namespace
 
 Task<Status> SwitchNamespaces(const Destination& destination,
-                              const std::vector<NamespacePlan>& plans,
+                              const std::vector<NamespacePlan>& plans, std::string report,
                               const BackupOptions& options) {
+  if (plans.empty()) {
+    co_return Status();
+  }
   Runtime& runtime = destination.pool().runtime();
   const size_t concurrency = std::min(options.pipeline.concurrency, kMaxTransactionsInFlight);
   DEED_CO_ASSIGN_OR_RETURN(
@@ -203,14 +206,19 @@ Task<Status> SwitchNamespaces(const Destination& destination,
   };
   DEED_CO_RETURN_IF_ERROR(
       co_await RunParallelJobs(runtime, plans.size(), options.pipeline.concurrency, retain_state));
-  const bool is_atomic = batches.size() <= 1;
-  if (!is_atomic) {
+  DEED_CO_ASSIGN_OR_RETURN(Put report_put,
+                           co_await destination.CreateSwitchedReport(std::move(report)));
+  DEED_CHECK(!batches.empty());
+  const bool is_atomic = batches.size() == 1;
+  if (is_atomic) {
+    batches.front().mutations.emplace_back(std::move(report_put));
+  } else {
     const auto store_switch = [&](size_t index) {
       return StorePendingSwitch(destination, index, batches[index].mutations);
     };
     DEED_CO_RETURN_IF_ERROR(
         co_await RunParallelJobs(runtime, batches.size(), concurrency, store_switch));
-    DEED_CO_RETURN_IF_ERROR(co_await EnablePendingSwitches(destination));
+    DEED_CO_RETURN_IF_ERROR(co_await EnablePendingSwitches(destination, std::move(report_put)));
   }
   const auto commit_switch = [&](size_t index) {
     return CommitSwitch(destination, std::move(batches[index]));

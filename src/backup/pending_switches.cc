@@ -140,10 +140,10 @@ Task<Status> StorePendingSwitch(const Destination& destination, size_t index,
   co_return co_await destination.CommitFenced({put});
 }
 
-Task<Status> EnablePendingSwitches(const Destination& destination) {
+Task<Status> EnablePendingSwitches(const Destination& destination, Put report) {
   DEED_CO_ASSIGN_OR_RETURN(const Put put,
                            co_await destination.CreateRecord(kEnablingName, "empty", ""));
-  co_return co_await destination.CommitFenced({put});
+  co_return co_await destination.CommitFenced({put, std::move(report)});
 }
 
 Task<Result<bool>> CanHavePendingSwitches(const NodeClient& pool) {

@@ -26,7 +26,8 @@ Task<Status> StorePendingSwitch(const Destination& destination, size_t index,
                                 std::vector<Mutation>& mutations);
 
 // The stored transactions are refused until this call, so that none applies without the others.
-Task<Status> EnablePendingSwitches(const Destination& destination);
+// `report` is bound at the same instant.
+Task<Status> EnablePendingSwitches(const Destination& destination, Put report);
 
 // Returns whether `pool` has a claim or enabled transactions.
 Task<Result<bool>> CanHavePendingSwitches(const NodeClient& pool);

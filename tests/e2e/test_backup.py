@@ -454,7 +454,7 @@ def test_interrupted_switch_is_completed(
         result = backup.run_deed(*second.command, *options, exit_code=1)
         assert b"a backup with pending transactions" in result.stderr
     if is_recovery:
-        backup.commit_pending_switches()
+        assert run_json(backup, "recover", "--keep-backup")["namespaces"] == len(namespaces)
     else:
         run_json(source, *backup.command, "--prefix", "other", "--allow-empty")
     for name in ("t00", "t15"):
@@ -462,6 +462,19 @@ def test_interrupted_switch_is_completed(
     assert run_json(backup, *second.command, "--prefix", "t1")["namespaces"] == 6
     run_json(source, *backup.command)
     assert run_json(backup, "ls", ".deed-backup", "--prefix", "pending")["parts"] == []
+
+
+def test_recovery_keeps_the_copies_of_an_unfinished_first_run(start_cluster, backup, tmp_path):
+    source = start_cluster(1, "--in-memory", "--latency", "express", "--pack-threshold", "0")
+    publish_parts(source.nodes[0], "t", create_parts(32, file_count=1))
+    # The destination must exist before its staged parts can be counted.
+    backup.run_deed("publish", ".deed-backup", "other", write_directory(tmp_path / "part", {}))
+    with start_slow_backup(source, backup) as process:
+        process.kill()
+    source.set_faults()
+    staged_count = backup.count_staged_parts()
+    assert b"no run of the backup has completed" in backup.run_deed("recover", exit_code=1).stderr
+    assert run_json(source, *backup.command)["resumed_parts"] >= staged_count > 0
 
 
 @pytest.mark.parametrize("foreign_name", ["moved", "obsolete"])

@@ -178,6 +178,8 @@ def test_recovery_ends_a_follower_and_needs_no_other_step(source, backup):
             recovered_parts = backup.read_namespaces("merged")
         assert follower.wait(TIMEOUT_S) == 1
     assert recovered_parts[0] in states and backup.read_namespaces("merged") == recovered_parts
+    assert b"has been recovered" in source.run_deed(*backup.command, "--adopt", exit_code=1).stderr
+    assert backup.read_namespaces("merged") == recovered_parts
     assert b"recovered already" in backup.run_deed("recover", exit_code=1).stderr
     assert b"is no backup" in source.run_deed("recover", exit_code=1).stderr
 
