@@ -104,6 +104,39 @@ TEST_F(ShardTest, ASplitAndAJoinKeepVersionsAndDelayPublishesBriefly) {
   EXPECT_THAT(Publish(*nodes[3], "t", names[7]), IsRefused(Reason::kAlreadyExists));
 }
 
+TEST_F(ShardTest, TheSuccessorRepeatsASplitWithoutMeasuringTheLoadAgain) {
+  {
+    const BackgroundLoad load(*nodes[1], "t");
+    ASSERT_TRUE(
+        cluster.scheduler().RunUntil([&] { return GetCounter("shard.planned_steps") > 0; }));
+  }
+  const auto leader = std::ranges::find_if(nodes, [](sim::SimNode* node) {
+    return node->core().components().own_log.Find(ShardId("t")) != nullptr;
+  });
+  ASSERT_NE(leader, nodes.end());
+  cluster.CrashNode(**leader);
+  cluster.scheduler().RunFor(4s);
+  EXPECT_EQ(GetCounter("shard.repeated_splits"), 1);
+  EXPECT_EQ(GetCounter("shard.splits"), 1);
+}
+
+TEST_F(ShardTest, TheFirstShardRunsOnlyAProposalOfItsGeneration) {
+  const auto propose = [&](uint32_t shard_number, uint32_t generation, uint32_t shard_count) {
+    PeerRequest request = CreateShardRequest(ShardId(GetShardName("t", shard_number)), 0);
+    request.message.set_generation(generation);
+    request.message.mutable_shard()->mutable_split_proposal()->set_shard_count(shard_count);
+    sim::SimNode& node = *nodes[1];
+    EXPECT_TRUE(node.Run(node.core().components().shard_caller.Call(request, kNoDeadline)).ok());
+    cluster.scheduler().RunFor(3s);
+    return GetCounter("shard.splits");
+  };
+  EXPECT_EQ(propose(/*shard_number=*/0, /*generation=*/0, /*shard_count=*/2), 1);
+  EXPECT_EQ(propose(/*shard_number=*/1, /*generation=*/0, /*shard_count=*/4), 1);
+  EXPECT_EQ(propose(/*shard_number=*/1, /*generation=*/1, /*shard_count=*/2), 1);
+  EXPECT_EQ(propose(/*shard_number=*/1, /*generation=*/1, /*shard_count=*/4), 2);
+  EXPECT_EQ(ListNames(*nodes[2], "t"), names);
+}
+
 TEST_F(ShardTest, APublishToASplitNamespaceNeedsNoIntent) {
   SplitUnderLoad();
   const uint64_t commit_count = GetCounter("shard.commits");
