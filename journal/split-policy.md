@@ -87,3 +87,62 @@ The last row gained most from [a separate fix](bugs/flood_degrades_each_leader.m
 
 The scenarios `default_table*` and `default_split*` repeat those with a fixed `--split-load` under the default policy. `default_split_killed_during_split` misses its
 5 s: the kill aborts a split that the flood has already delayed by 3 s, the next one ends after 10 s, and the backlog after 15 s.
+
+## On 300 nodes
+
+| Finding | Cause | Change |
+|---|---|---|
+| 4,000 parts/s got 126 shards. | The offered load counted the bytes of bypassed payloads, and the served one did not. A starved leader also measures a tiny capacity. | Both count these bytes. Beyond 32 shards, the capacity counts as at least 10,000. |
+| The table was never split, and had 207 / 810 ms instead of 122 / 350. | The leader's uplink was full, and its commits alternated between 115 and 400 ms. The state of the link compares large writes with small ones, and the bypass hid the rest. | A link is also full if a tenth of the operations bypass it, or if most commits of 2 s take 250 ms. |
+
+These causes were inferred from counters. The simulator did not reproduce the missing split, so the signal of late commits was tested there with the other signals off. The bypass alone first needed a quarter of the operations, which that fleet did not reach.
+
+| Signal of late commits | A full link | `target_one_table --fault brownout`, seeds 1 to 4 |
+|---|---|---|
+| The oldest write in flight is older than 150 ms and 5 or 6 reads, in 5 of 8 samples | Split | Split in all, in vain |
+| The same with 4 reads, in 11 of 12 samples | Not split at 166 / 422 ms | Split in all |
+| A commit takes a whole interval of 250 ms, in 5 of 8 samples (chosen) | Not split at 166 / 422, split at 272 / 537 | Split in none |
+
+The oldest write is a bad measure, since a later segment may already have committed its copy.
+
+## Splits by any shard, and after a failure
+
+Every shard now runs the policy, and proposes its plan to the first one. `RequestMix` had also compared the load of a key with that of its own shard, so a shard with five busy keys predicted no gain.
+
+A new shard keeps the plan of a split, and proposes it again if that split is abandoned. In `default_split_killed_during_split`, with seeds 1 to 3, the split then ends about 1 s earlier, which is about 3 s after the kill.
+The target of 2 s is missed: the takeover takes 1 s, and the split as long again while the successor's link is flooded. Publishes wait up to 5 to 10 s, of which 3 s precede the kill.
+
+## The step at full size
+
+`target_many_writers --nodes 300 --cpu-slowdown 1 --rate 20000 --warmup 8 --ramp 3 --duration 8`, simulated with seed 1. With slower cores, each log's own store requests weigh far too much, so the scenario itself still misses its targets.
+
+| Variant | At 40,000 parts/s | During the further split |
+|---|---|---|
+| Hashed names and plain ids | 65 / 122 ms, on 33 and then 106 shards | A p99 of 961 ms for one second; the target is 500 |
+| `--properties 1 --aligned-id-fraction 1` | 294 ms, and timeouts at the p99 | |
+
+A split waits for the running merges, and then takes four serial steps at the store. In the second row, the first split left a backlog of about 25,000 operations with old ids. Each needs two phases, so the root
+drained only 1,900 a second. Meanwhile they reserved every shard key (S142), and new operations waited for them. Two remedies failed in a smaller model of that run, and were removed:
+
+| Attempt | Result |
+|---|---|
+| From the start of an urgent split, the leader holds the operations with newer ids, so that these get a new home | The p50 afterwards was 250 instead of 270 ms, with as many operations in two phases. |
+| It also delays the split by up to 2 s, until the older ones are done | Worse: no commits for 2 s, and the backlog stayed. Callers with a backlog send their new operations first. |
+
+An old home could instead log a claim, and pass the operation to the shard of its names. That needs new rules for waits and aborts.
+
+## Guarded inserts
+
+A schema part prevents a split, so one leader must serve 8,000 inserts a second. Its thread is the limit.
+
+- On real processes, it used 0.61 of a core at 4,000 a second, with 66 / 124 ms. The profile is flat: planning and appending take about a third.
+- At 8,000 a second, three runs on a machine with a load average of 53 were invalid, since the generator fell behind. Their p99 was about 4 s.
+- In `target_guarded_inserts`, the modelled costs add up to the whole thread: 70% for forwarded calls, 14% for its own callers and over 20% for store requests. So each further request of the leader raises the p99 steeply.
+  With hedged read proofs, seeds 1 to 3 had 547, 241 and 712 ms, and exactly the same with `--max-shards 1`. Without them, seeds 1 to 5 have 154, 427, 220, 251 and 277 ms.
+
+The target of 200 ms is missed. A schema in the [properties](../docs/tables.md), with a shard key, allows a split.
+
+## One table at 1,600 parts/s
+
+Simulated seeds 1 to 5 have a p50 of 84.5 to 89 ms and a p99 of 142 to 157, merges of 137 to 153 ms, and $0.48 to $0.55. Three real runs at a load average of 53 had 90 to 99 / 152 to 165 ms.
+The latency is that of one large segment. `--repeat-distance 1` gives 84 / 162 to 188 ms, and 0 gives 106 to 110 / 194 to 205.

@@ -15,6 +15,9 @@ batches if cuts wait.
 
 **Cost.** A cut takes one more peer round trip, and waits for the running batch.
 
-**Open.** On 2027-01-09, the merge still got 504 in 1 of 14 runs of the script, beside other tests. The cause is unknown, and no further fix was tried.
+**Second cause.** The merge still got 504 in 1 of 14 runs of the script, beside other tests. The gap lasts 30 ms, and a try whose requests take longer can miss it every time.
+With simulated network delays of up to 120 ms, a transaction waited for 27 s.
 
-**Test.** `StarvationTest.ViewsDoNotStarveWrites`. The reproduction is `tests/reproductions/views_starve_writes.py`.
+**Second fix.** After four conflicts, a try gets its locks during a cut, which then starts again. A limit on its waiting time would instead break the long leases of a slow store.
+
+**Test.** `StarvationTest.ViewsDoNotStarveWrites` and `ViewsDoNotStarveATransactionInASlowNetwork`. The reproduction is `tests/reproductions/views_starve_writes.py`.
