@@ -163,7 +163,7 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `CatalogRunTest` does not unload its table | Equal | A table with runs could not be unloaded before, and unloaded shards are not joined. |
 | `sim/operation_id_scenario.cc` closes the claim lease in `ReleaseShard`, loses claims, and rejects `aborted` without an abort; `id_claims.pml` checks the same | Stricter; not reviewed | S139, S140. The pattern of the mutant `release_drops_inherited_lease` follows the code. |
 | `sim/transaction_oracle.cc` ignores the mutations of properties; `sim/load/ledger.cc` tracks them | As strict; not reviewed | Only `deed-sim --engine` sends them, and it has its own oracle. |
-| The workloads `guarded_inserts.json` (now with 64 partitions) and `partitioned_table.json` set `uses_properties` | Another workload; not reviewed | They use the shard key. `"uses_properties": 0` gives the earlier calls. |
+| The workloads `guarded_inserts.json` and `partitioned_table.json` set `uses_properties` for a time | Restored | The variants with a shard key are further cases with their own names. |
 | `TellsSlowFromBusyAndIgnoresOnePause` varies the duration of fixed work instead of the rate of operations | Follows the design | An unchanged rate on a fast core was the false degradation of a successor, and must now count as busy. |
 | `BusyLogsMergeAndReadersLearnTheRoutesByGossip` expects no merge until 1 s before `min_uncongested_duration`, instead of 5 s | As strict | That duration is now 5 s. The merge must follow it within 15 s, as before. |
 
@@ -213,3 +213,5 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `KnownBugClockThatIsAheadWakesANamespaceInEveryPass` must pass | Stricter | The bug is fixed. |
 | The load simulator's client gets no response from a process that is killed before it has sent it | Equal | Such a response made a read start while all nodes were dead, which then counted as a failed call. |
 | `report_collapse` bounds the p99 from 60 s after the fault, and no longer accepts a backlog that drains | Stricter | |
+| `claim_witness.pml` reserves no id after the lease is closed; the mutants `intent_times_out`, `reserved_version_reused`, `id_replaced_after_retry` and `own_claim_reported_as_abort` have new patterns | Equal | They follow the code. The model keeps its property and its four mutants. |
+| `views_starve_writes` must pass | Stricter | The bug is fixed. |
