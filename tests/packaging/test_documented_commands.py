@@ -2,11 +2,17 @@
 
 import json
 import os
+import re
 import sys
 
 import pytest
 from commands import run_command
-from documents import create_python_manual_script, find_code_block, replace_placeholders
+from documents import (
+    create_python_manual_script,
+    find_code_block,
+    get_code_blocks,
+    replace_placeholders,
+)
 from harness import (
     BINARY_DIRECTORY,
     REPOSITORY_ROOT,
@@ -34,6 +40,25 @@ def run_script(tmp_path):
 
 def test_readme_commands(run_script):
     assert "\n42\n" in run_script(find_code_block("README.md", "sh", "deed cluster up"))
+
+
+def test_tutorial_commands(run_script):
+    output = run_script("".join(get_code_blocks("docs/tutorial.md", "sh")))
+    assert '{"outcome":"committed"' in output
+    outcomes = re.findall(r"^outcome: (\w+)\noperation_id: (\S+)$", output, re.MULTILINE)
+    expected_kinds = ["committed", "refused", "committed", "committed", "committed"]
+    assert [kind for kind, _ in outcomes] == expected_kinds
+    assert "\nreason: already_exists\n" in output and "\nexit code 3\n" in output
+
+    merge_version, retry_version = re.findall(r"db\.events\tall_1_2_1\t(\S+)", output)
+    assert outcomes[2] == outcomes[3] and merge_version == retry_version
+    assert "\napple\nbanana\ncherry\n" in output
+
+    listed_parts = re.findall(r"^(all_\w+)\t\S+\t\S+\t(\d+)$", output, re.MULTILINE)
+    published_parts = [("all_1_1_0", "6"), ("all_2_2_0", "7")]
+    restored_parts = [("all_1_2_1", "13"), ("all_3_3_0", "7")]
+    assert listed_parts == published_parts + restored_parts
+    assert "\nproblems: 0\n" in output
 
 
 def test_cli_commands(run_script, tmp_path):
