@@ -25,6 +25,19 @@ std::vector<int> FindUnfinishedShards(const pb::LogToken& token) {
   return numbers;
 }
 
+// Keeps the first event, and further ones within `max_bytes`.
+void TruncateBatch(size_t max_bytes, RetainedEvents& batch) {
+  size_t size_bytes = 0;
+  for (auto event = batch.events.begin(); event != batch.events.end(); ++event) {
+    size_bytes += GetEventBytes(*event);
+    if (size_bytes > max_bytes && event != batch.events.begin()) {
+      batch.end_index = event->position().index() - 1;
+      batch.events.erase(event, batch.events.end());
+      return;
+    }
+  }
+}
+
 Result<std::vector<ChangeEntry>> DecodeLogEntries(const std::vector<pb::FeedEvent>& events,
                                                   bool includes_attributes) {
   std::vector<ChangeEntry> entries;
@@ -97,6 +110,8 @@ Task<Result<std::vector<pb::FeedEvent>>> AuditLogReader::ReadNextEvents(
         batches[index], co_await history_.ReadRetainedEvents(
                             ShardId(GetShardName(namespace_name, numbers[index])), shard.index(),
                             shard.end_index(), segment_count, deadline));
+    // A page of this size fits in the node's memory limit.
+    TruncateBatch(tuning_.max_event_bytes / numbers.size(), batches[index]);
     co_return Status();
   };
   DEED_CO_RETURN_IF_ERROR(

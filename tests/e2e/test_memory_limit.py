@@ -18,7 +18,7 @@ from pathlib import Path
 
 import pytest
 from access_fixtures import run_extra_node
-from harness import DEED, Node, create_environment, create_files, create_tar, format_path
+from harness import DEED, Node, create_environment, create_files, create_tar, format_path, run_deed
 
 MIB = 1 << 20
 LOAD_DURATION_S = 15
@@ -194,3 +194,14 @@ def test_default_limit_is_that_of_the_cgroup(cluster):
             process.terminate()
     assert status["memory_limit_bytes"] == 300 * MIB
     assert status["cache_limit_bytes"] < status["buffer_limit_bytes"] < 64 * MIB
+
+
+def test_pages_of_the_log_fit_in_the_limit(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory")
+    put = {"type": "put", "namespace": "t", "empty": True, "attributes": {"a": "x" * 2000}}
+    names = [f"{index:05}" for index in range(5000)]
+    with run_extra_node(cluster, tmp_path, "limited", "--memory-limit", "256MiB") as node:
+        for start in range(0, len(names), 500):
+            node.commit(*(put | {"name": name} for name in names[start : start + 500])).expect(200)
+        lines = run_deed("log", "t", "--node", node.url).stdout.decode().splitlines()
+    assert [line.split("\t")[4] for line in lines] == names
