@@ -63,3 +63,6 @@ The wrong guess was that scaled budgets would suffice: most of the excess was me
 Shortening the delay only when the resident set is high would save that, but needs a thread that polls, and memory can grow by 100 MiB between two polls. It was not built.
 
 These are not scaled: the read-ahead of a takeover, the reads of catalog runs and receipts, the queues of peer connections, and a table of format 3 until its first flush.
+
+A model-run test at 256 MiB then found three gaps, which are open. A snapshot is planned as one record outside every budget (399 MiB for 300,000 parts). Properties stay resident
+(351 MiB for 1,500 tables with 100 KB each). A part of 100,000 files is accepted, and its resolve is `too_large`. It also found that a page of the audit log could be too large for good; pages now have a limit of bytes.
