@@ -5,7 +5,7 @@
 #include <set>
 
 #include "node/node_components.h"
-#include "routing/early_claims.h"
+#include "routing/claims/early_claims.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
 #include "sim/cluster/forgotten_claim.h"

@@ -12,7 +12,7 @@
 #include "base/names.h"
 #include "copy/part_uploader.h"
 #include "migration/import_record.h"
-#include "routing/operation_validation.h"
+#include "routing/writes/operation_validation.h"
 #include "runtime/hash.h"
 #include "service/restore_record.h"
 

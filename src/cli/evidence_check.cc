@@ -2,7 +2,7 @@
 
 #include "base/errors.h"
 #include "library/zonal_clients.h"
-#include "routing/evidence.h"
+#include "routing/outcomes/evidence.h"
 #include "store/s3_store.h"
 
 namespace deed {

@@ -6,7 +6,7 @@
 
 #include "deed/changes.h"
 #include "feed/history_reader.h"
-#include "routing/revision_finder.h"
+#include "routing/views/revision_finder.h"
 #include "runtime/memory_budget.h"
 
 namespace deed {

@@ -10,7 +10,7 @@
 #include "catalog/token_codec.h"
 #include "deed/resolves.h"
 #include "feed/follower_table.h"
-#include "routing/part_decoder.h"
+#include "routing/reads/part_decoder.h"
 #include "runtime/memory_budget.h"
 
 namespace deed {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "routing/sharded_reader.h"
+#include "routing/reads/sharded_reader.h"
 #include "runtime/coalescer.h"
 
 namespace deed {

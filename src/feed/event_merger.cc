@@ -11,7 +11,7 @@
 #include "base/errors.h"
 #include "catalog/version.h"
 #include "format/envelope.h"
-#include "routing/part_decoder.h"
+#include "routing/reads/part_decoder.h"
 
 namespace deed {
 namespace {

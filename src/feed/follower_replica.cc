@@ -10,7 +10,7 @@
 #include "catalog/listing.h"
 #include "deed/limits.h"
 #include "format/envelope.h"
-#include "routing/part_decoder.h"
+#include "routing/reads/part_decoder.h"
 
 namespace deed {
 namespace {

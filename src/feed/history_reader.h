@@ -4,7 +4,7 @@
 
 #include "feed/event_buffer.h"
 #include "feed/feed_tuning.h"
-#include "routing/part_lister.h"
+#include "routing/reads/part_lister.h"
 
 namespace deed {
 

@@ -24,7 +24,7 @@
 #include "gateway/stored_checksums.h"
 #include "gateway/unexecuted_writes.h"
 #include "gateway/write_markers.h"
-#include "routing/operation_encoding.h"
+#include "routing/writes/operation_encoding.h"
 #include "s3_server/authentication.h"
 
 namespace deed {

@@ -66,7 +66,7 @@ class NodeCore {
   Task<Result<Outcome>> AbortInHome(OperationRequest request);
   // See SubmittedUploads::IsCommitted.
   Task<Result<bool>> IsUploadCommitted(std::weak_ptr<StagedUpload> upload);
-  // See routing/id_claims.h.
+  // See routing/claims/id_claims.h.
   Task<Status> ClaimRestoreKey(OperationRequest request);
   // With `needs_reference`, a version is not found unless it is current, dropped or retained.
   Task<Result<Part>> Resolve(PartRequest request, bool needs_reference = false);

@@ -8,7 +8,7 @@
 #include "format/envelope.h"
 #include "format/wire.h"
 #include "peer/request_statistics.h"
-#include "routing/operation_validation.h"
+#include "routing/writes/operation_validation.h"
 
 namespace deed {
 namespace {

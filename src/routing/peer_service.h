@@ -3,8 +3,8 @@
 #include <functional>
 
 #include "placement/placement_service.h"
-#include "routing/executor.h"
-#include "routing/pending_operations.h"
+#include "routing/writes/executor.h"
+#include "routing/writes/pending_operations.h"
 
 namespace deed {
 

@@ -7,7 +7,7 @@
 #include "peer/admission_controller.h"
 #include "peer/peer_client.h"
 #include "placement/leader_directory.h"
-#include "routing/payload_policy.h"
+#include "routing/packs/payload_policy.h"
 #include "runtime/backoff.h"
 
 namespace deed {

@@ -14,7 +14,7 @@
 #include "catalog/token_codec.h"
 #include "deed/limits.h"
 #include "node/restored_properties.h"
-#include "routing/outcome_decoding.h"
+#include "routing/outcomes/outcome_decoding.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "runtime/offload.h"

@@ -8,7 +8,7 @@
 #include "history/checker.h"
 #include "history/json_lines.h"
 #include "net/url.h"
-#include "routing/operation_encoding.h"
+#include "routing/writes/operation_encoding.h"
 #include "s3_server/authentication.h"
 #include "s3_server/object_headers.h"
 #include "s3_server/s3_error.h"

@@ -9,7 +9,7 @@
 #include "format/keys.h"
 #include "format/shard_name.h"
 #include "node/node_components.h"
-#include "routing/operation_encoding.h"
+#include "routing/writes/operation_encoding.h"
 #include "service/restore.h"
 #include "sim/cluster/forgotten_claim.h"
 #include "tests/node/cluster_fixture.h"

@@ -2,7 +2,7 @@
 #include <fmt/core.h>
 
 #include "attempt/store_controller.h"
-#include "routing/pack_writer.h"
+#include "routing/packs/pack_writer.h"
 #include "runtime/combinators.h"
 #include "tests/node/cluster_fixture.h"
 

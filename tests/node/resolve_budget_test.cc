@@ -1,4 +1,4 @@
-#include "routing/resolve_budget.h"
+#include "routing/reads/resolve_budget.h"
 
 #include <list>
 

@@ -1,4 +1,4 @@
-#include "routing/pack_writer.h"
+#include "routing/packs/pack_writer.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {

@@ -7,7 +7,7 @@
 #include "gc/run_cache.h"
 #include "gc/run_format.h"
 #include "log/checkpoint.h"
-#include "routing/operation_validation.h"
+#include "routing/writes/operation_validation.h"
 #include "sim/cluster/cluster.h"
 
 namespace deed::sim {

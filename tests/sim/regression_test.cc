@@ -3,7 +3,7 @@
 
 #include "format/envelope.h"
 #include "gc/index_root.h"
-#include "routing/evidence.h"
+#include "routing/outcomes/evidence.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
 

@@ -1,0 +1,33 @@
+#include "routing/packs/payload_policy.h"
+
+#include <algorithm>
+
+namespace deed {
+namespace {
+
+bool RemovesParts(const pb::Operation& operation) {
+  return std::ranges::any_of(operation.mutations(), [](const pb::Mutation& mutation) {
+    return mutation.type() == pb::Mutation::REMOVE;
+  });
+}
+
+}  // namespace
+
+std::optional<PackQueue> SelectPackQueue(const FlowTuning& tuning, const pb::Operation& operation,
+                                         size_t payload_bytes, const LeaderPath& path) {
+  if (path.state == LinkState::kSpare && !path.exceeds_inline_limit) {
+    return std::nullopt;  // A pack would only add a serial write.
+  }
+  if (RemovesParts(operation) &&
+      (payload_bytes > tuning.max_busy_inline_merge_bytes || path.state == LinkState::kCongested)) {
+    return PackQueue::kBackground;
+  }
+  // The payload of a local leader crosses the link only once either way.
+  const bool is_congested = path.state == LinkState::kCongested && !path.is_local;
+  if (is_congested || path.exceeds_inline_limit || payload_bytes > tuning.max_busy_inline_bytes) {
+    return PackQueue::kForeground;
+  }
+  return std::nullopt;
+}
+
+}  // namespace deed

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "placement/leader_directory.h"
+#include "routing/outcomes/outcome_finder.h"
+#include "routing/reads/resolve_budget.h"
+#include "routing/router.h"
+
+namespace deed {
+
+// Linearizable reads of any shard: from this node's memory, through the leader, or from the
+// store when no leader answers. A read never disturbs a leader.
+class NamespaceReader {
+ public:
+  NamespaceReader(PoolAccess& pool, const NodeIdentity& identity, const RoutingTuning& tuning,
+                  OwnLog& own_log, LogTailCache& tails, LeaderDirectory& directory,
+                  OutcomeFinder& outcomes, Router& router);
+
+  // Answers a resolve, list, cut or find_operation_id request. A FAILED reply becomes the error.
+  Task<Result<pb::Reply>> Query(pb::Request request, TimePoint deadline);
+
+  // Returns the version of a resolve `request` that the segment in `slot` replaced, or null.
+  Task<Result<PartPointer>> ReadReplacedVersion(const pb::Request& request, const pb::Slot& slot,
+                                                TimePoint deadline);
+
+  // Returns false if the namespace has never had a leader, and so no part.
+  Task<Result<bool>> HasBinding(std::string namespace_name, TimePoint deadline);
+
+  // Returns all parts of a namespace at one instant, from the store.
+  struct AllParts {
+    std::vector<PartPointer> parts = {};
+    bool exists = false;      // It was written, and is not deleted.
+    bool needs_lock = false;  // It has several shards or an intent, so nothing was read.
+  };
+  Task<Result<AllParts>> ReadAllParts(std::string namespace_name, TimePoint deadline);
+
+  // Returns the parts of `namespace_name` that a segment removed, after `select` has converted each
+  // or returned null. `select` runs on a worker thread. Fails with kExpired if the segment is gone.
+  using RemovalSelector = std::function<PartPointer(const pb::Change&, const pb::Part&)>;
+  Task<Result<std::vector<PartPointer>>> ReadRemovedParts(std::string namespace_name, LogId log,
+                                                          uint64_t sequence, RemovalSelector select,
+                                                          TimePoint deadline);
+
+ private:
+  // The period since the leader of a term last answered a read.
+  struct Outage {
+    uint64_t term = 0;
+    TimePoint start_time;
+  };
+
+  struct CachedLoader {
+    std::shared_ptr<ReplicaLoader> loader;
+    TimePoint last_use_time;
+  };
+
+  // Repeats QueryOnce until the reserved memory covers the part.
+  Task<Result<pb::Reply>> ResolveWithinBudget(PeerRequest& request, TimePoint deadline);
+  Task<Result<pb::Reply>> QueryOnce(PeerRequest& request, TimePoint deadline);
+  Task<Result<pb::Reply>> QueryWithoutRoute(PeerRequest& request, Route failed_route,
+                                            TimePoint deadline);
+  bool IsStoreReadDue(const ShardId& id, uint64_t term);
+  Task<std::optional<pb::Reply>> AskLeader(Route route, PeerRequest& request, TimePoint deadline);
+  Task<Result<pb::Reply>> QueryStore(const pb::Request& request, TimePoint deadline);
+  // Returns nullopt if `request` needs the search for an outcome.
+  Result<std::optional<pb::Reply>> QueryState(const NamespaceState& stored,
+                                              const pb::Request& request,
+                                              const std::shared_ptr<BlockSet>& blocks);
+  std::shared_ptr<ReplicaLoader> GetLoader(const ShardId& id);
+  Task<> EvictIdleLoaders();
+
+  PoolAccess& pool_;
+  Runtime& runtime_ = pool_.runtime;
+  const NodeIdentity& identity_;
+  const RoutingTuning tuning_;
+  OwnLog& own_log_;
+  LogTailCache& tails_;
+  CatalogReader& catalog_reader_ = own_log_.catalog_reader();
+  LeaderDirectory& directory_;
+  OutcomeFinder& outcomes_;
+  Router& router_;
+  ResolveBudget resolve_budget_;
+  std::map<ShardId, CachedLoader> loaders_;
+  std::map<ShardId, Outage> outages_;
+  TaskScope evictor_;
+};
+
+}  // namespace deed

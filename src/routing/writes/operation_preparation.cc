@@ -1,0 +1,298 @@
+#include "routing/writes/operation_preparation.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+#include <utility>
+
+#include "base/names.h"
+#include "catalog/drop_history.h"
+#include "format/shard_name.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// Returns true if the mutation copies a source that is not read yet, and that the planner cannot
+// find among the bound parts of the locked namespaces.
+bool HasUnreadSource(const Preparation& preparation, int mutation_index) {
+  const pb::Mutation& mutation = preparation.operation.mutations(mutation_index);
+  return IsCopy(mutation) && !preparation.input.copied_parts.contains(mutation_index) &&
+         (mutation.has_source_version() ||
+          !preparation.locked_names.contains(mutation.source_namespace()));
+}
+
+// S100: two reads of sources show different instants, between which a part can move from one source
+// to the other. Only a sole source, and a version, which never changes, need no lock.
+bool HasSeveralSources(const pb::Operation& operation) {
+  std::set<std::pair<std::string_view, std::string_view>> sources;
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    if (!mutation.source_namespace().empty() && !mutation.has_source_version()) {
+      sources.emplace(mutation.source_namespace(), mutation.source_name());
+    }
+  }
+  return sources.size() > 1;
+}
+
+bool IsGranted(const LockTable::Lock& lock) { return lock.state != LockTable::State::kQueued; }
+
+}  // namespace
+
+Preparation::Preparation(SessionPointer session, const pb::Request& request)
+    : session(std::move(session)),
+      operation(request.execute()),
+      home_id(request.namespace_name()),
+      locked_names(GetMutatedNamespaces(operation)) {
+  *input.blocks = BlockSet(&this->session->GetCatalogCache());
+  input.home = GetNamespaceOfShard(request.namespace_name());
+  input.max_parts_per_change = this->session->tuning().max_parts_per_change;
+}
+
+Preparation::~Preparation() {
+  if (pin_) {
+    session->RemovePin(*pin_);
+  }
+}
+
+void Preparation::Pin(Epoch epoch) {
+  if (!pin_) {
+    session->AddPin(pin_.emplace(epoch));
+  }
+}
+
+Preparation::Need Preparation::CollectNamespaces(TimePoint now) {
+  input.namespaces.clear();
+  if (!input.blocks->is_complete()) {
+    return Need::kBlocks;
+  }
+  Need need = MayDeleteNamespace(operation) ? Need::kIntents : Need::kNothing;
+  for (auto name = locked_names.begin(); name != locked_names.end() && need == Need::kNothing;) {
+    need = CollectLockedNamespace(*name++, now);
+  }
+  for (int index = 0; index < operation.mutations_size() && need == Need::kNothing; ++index) {
+    if (!HasUnreadSource(*this, index)) {
+      continue;
+    }
+    const std::string& name = operation.mutations(index).source_namespace();
+    if (const ShardLeaderPointer shard = session->Find(ShardId(name));
+        shard != nullptr && shard->control().IsPlain() &&
+        !operation.mutations(index).has_source_version()) {
+      AddView(name, shard);
+      if (operation.mutations(index).type() == pb::Mutation::SNAPSHOT) {
+        shard->MarkPartsShared();
+      }
+    } else {
+      need = Need::kCopiedParts;
+    }
+  }
+  if (need != Need::kNothing) {
+    input.namespaces.clear();
+  } else if (operation.mutations().empty()) {
+    AddView(input.home, session->Find(home_id));
+  }
+  return need;
+}
+
+Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, TimePoint now) {
+  const ShardLeaderPointer shard = session->Find(name == input.home ? home_id : ShardId(name));
+  if (shard == nullptr) {
+    return Need::kIntents;
+  }
+  // S144: the markers of deleted namespaces change only under the locks of a try.
+  if (shard->control().properties().is_deleted() &&
+      GetNamespacesWithNewProperties(operation).contains(name)) {
+    return Need::kIntents;
+  }
+  const bool is_across_namespaces = UsesSeveralNamespaces(operation);
+  NamespaceFence& fence = shard->gate().fence();
+  bool is_blocked = shard->gate().IsPaused(now) || (is_across_namespaces && fence.IsActive(now));
+  if (ShardControl& control = shard->control(); !control.IsPlain()) {
+    const pb::ShardRequest::Lock lock = GetNamespaceLock(operation, name);
+    if (!control.OwnsScope(lock.scope())) {
+      return Need::kIntents;
+    }
+    const bool is_locked = control.locks().FindOverlap(lock.scope(), IsGranted) != nullptr;
+    // Locks within a prefix, and shared ones, may overlap without end. Only a try can queue.
+    if (is_locked && (!lock.scope().prefixes().empty() ||
+                      control.locks().FindWriter(lock.scope(), IsGranted) == nullptr)) {
+      return Need::kIntents;
+    }
+    is_blocked =
+        is_blocked || is_locked ||
+        control.key_reservations().QueueOperation(operation, name, control.shard_key_delimiter());
+  }
+  if (is_blocked) {
+    blocking_shard = shard;
+    return Need::kUnlock;
+  }
+  if (is_across_namespaces) {  // S85
+    fence.RecordTransaction();
+  }
+  AddView(name, shard);
+  return Need::kNothing;
+}
+
+void Preparation::AddView(const std::string& name, const ShardLeaderPointer& shard) {
+  const bool violates_drop_fence =
+      name == operation.drop_fence().namespace_name() &&
+      ViolatesDropFence(operation.drop_fence(), shard->control().number(),
+                        shard->state().timeline().message(),
+                        GetNamespaceLock(operation, name).scope());
+  input.namespaces.try_emplace(
+      name, shard->term(), session->log(), shard->state().part_table(), shard->state().last_index(),
+      shard->control().number(), shard->control().reserved_index(), violates_drop_fence,
+      shard->control().shared_properties(), !shard->control().IsSoleShard());
+}
+
+Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::Need need,
+                                        const PeerRequest& request, TimePoint deadline) {
+  if (need == Preparation::Need::kBlocks) {
+    const ShardLeaderPointer shard = preparation.session->Find(preparation.home_id);
+    co_return co_await preparation.session->ReadMissingBlocks(*shard, *preparation.input.blocks,
+                                                              deadline);
+  }
+  if (need == Preparation::Need::kUnlock) {
+    co_return co_await WaitForUnlock(std::move(preparation.blocking_shard), deadline);
+  }
+  ShardLeaderPointer home = preparation.session->Find(preparation.home_id);
+  DEED_CO_RETURN_IF_ERROR(co_await SelectLockedSources(preparation, deadline));
+  DEED_CO_RETURN_IF_ERROR(co_await ReadCopiedParts(preparation, deadline));
+  if (need == Preparation::Need::kCopiedParts && preparation.ignored_sources.empty()) {
+    co_return Status();
+  }
+  preparation.transaction =
+      std::make_unique<DistributedTransaction>(commit_, preparation.session, std::move(home));
+  DEED_CO_RETURN_IF_ERROR(co_await preparation.transaction->Prepare(
+      request, preparation.locked_names, std::move(preparation.input), preparation.pin(),
+      deadline));
+  co_return co_await ConfirmAbsence(preparation.ignored_sources, deadline);
+}
+
+Task<Status> OperationPreparer::WaitForUnlock(ShardLeaderPointer shard, TimePoint deadline) {
+  runtime_.Count<"shard.waits_for_unlock">();
+  co_await shard->gate().WaitForChange(runtime_.GetTime(), deadline);
+  co_return runtime_.GetTime() < deadline
+      ? Status()
+      : MakeError(StatusCode::kUnavailable, "timeout while another transaction locks names in {}",
+                  QuoteText(FormatShardName(shard->namespace_name())));
+}
+
+// A lock would create an absent namespace, so such a source counts as empty without one.
+Task<Status> OperationPreparer::SelectLockedSources(Preparation& preparation, TimePoint deadline) {
+  const pb::Operation& operation = preparation.operation;
+  std::map<std::string, std::vector<int>> mutation_indexes;  // By source namespace.
+  for (int index = 0; index < operation.mutations_size(); ++index) {
+    if (const pb::Mutation& mutation = operation.mutations(index);
+        HasUnreadSource(preparation, index) && !mutation.has_source_version()) {
+      mutation_indexes[mutation.source_namespace()].push_back(index);
+    }
+  }
+  if (mutation_indexes.empty() || !HasSeveralSources(operation)) {
+    co_return Status();
+  }
+  auto next_source = mutation_indexes.begin();
+  const auto select = [&](size_t /*index*/) -> Task<Status> {
+    const auto& [name, indexes] = *next_source++;
+    DEED_CO_ASSIGN_OR_RETURN(const bool has_binding, co_await reader_.HasBinding(name, deadline));
+    if (has_binding) {
+      preparation.locked_names.insert(name);
+      co_return Status();
+    }
+    for (const int index : indexes) {
+      preparation.input.copied_parts.try_emplace(index);
+    }
+    preparation.input.absent_sources.insert(name);
+    if (std::ranges::all_of(
+            indexes, [&](int index) { return operation.mutations(index).ignore_missing(); })) {
+      preparation.ignored_sources.push_back(name);
+    }
+    co_return Status();
+  };
+  co_return co_await RunInParallel(runtime_, mutation_indexes.size(), 256, select);
+}
+
+// S100. No binding is ever deleted. So a namespace that has none after the other sources were
+// locked was absent while they had their locked state, and no part has moved from them into it.
+Task<Status> OperationPreparer::ConfirmAbsence(const std::vector<std::string>& namespace_names,
+                                               TimePoint deadline) {
+  const auto confirm = [&](size_t index) -> Task<Status> {
+    const std::string& name = namespace_names[index];
+    DEED_CO_ASSIGN_OR_RETURN(const bool has_binding, co_await reader_.HasBinding(name, deadline));
+    runtime_.Count<"node.sources_created_during_copy">(has_binding ? 1 : 0);
+    co_return has_binding
+        ? MakeError(StatusCode::kUnavailable,
+                    "source namespace {} was created during the transaction", QuoteText(name))
+        : Status();
+  };
+  co_return co_await RunInParallel(runtime_, namespace_names.size(), 256, confirm);
+}
+
+Task<Status> OperationPreparer::ReadCopiedParts(Preparation& preparation, TimePoint deadline) {
+  const pb::Operation& operation = preparation.operation;
+  std::vector<int> indexes;
+  // Mutations with one source share one read, so that its manifests are in memory only once.
+  std::map<std::tuple<std::string_view, std::string_view, std::string_view>, int> first_indexes;
+  std::vector<std::pair<int, int>> repeated_indexes;
+  for (int index = 0; index < operation.mutations_size(); ++index) {
+    if (const pb::Mutation& mutation = operation.mutations(index);
+        HasUnreadSource(preparation, index)) {
+      const auto [first, is_new] = first_indexes.try_emplace(
+          {mutation.source_namespace(), mutation.source_name(), mutation.source_version()}, index);
+      if (is_new) {
+        indexes.push_back(index);
+      } else {
+        repeated_indexes.emplace_back(index, first->second);
+      }
+    }
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
+      runtime_, indexes.size(), 256,
+      [&](size_t position) { return ReadSource(preparation, indexes[position], deadline); }));
+  auto& copied_parts = preparation.input.copied_parts;
+  for (const auto& [index, first_index] : repeated_indexes) {
+    if (copied_parts.contains(first_index)) {
+      copied_parts[index] = copied_parts.at(first_index);
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> OperationPreparer::ReadSource(Preparation& preparation, int mutation_index,
+                                           TimePoint deadline) {
+  runtime_.Count<"node.remote_copy_sources">();
+  preparation.Pin(commit_.epochs.epoch());  // S17d: the read follows the pin.
+  const pb::Mutation& mutation = preparation.operation.mutations(mutation_index);
+  if (mutation.type() == pb::Mutation::CLONE) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        PartPointer part,
+        co_await shards_.ResolveReferenced(
+            mutation.source_namespace(), mutation.source_name(),
+            mutation.has_source_version() ? std::optional(mutation.source_version()) : std::nullopt,
+            deadline));
+    std::vector<PartPointer>& parts = preparation.input.copied_parts[mutation_index];
+    if (part != nullptr) {
+      parts.push_back(std::move(part));
+    }
+    co_return Status();
+  }
+  // The source's leader takes no part in the read, which does not wait for this hint.
+  pb::Request hint;
+  hint.set_namespace_name(mutation.source_namespace());
+  hint.mutable_view_query()->set_announces_snapshot(true);
+  TaskScope scope(runtime_);
+  SpawnFuture(scope, reader_.Query(std::move(hint), deadline));
+  DEED_CO_ASSIGN_OR_RETURN(NamespaceReader::AllParts source,
+                           co_await reader_.ReadAllParts(mutation.source_namespace(), deadline));
+  if (source.needs_lock) {
+    runtime_.Count<"shard.locked_snapshot_sources">();
+    preparation.locked_names.insert(mutation.source_namespace());
+    co_return Status();
+  }
+  preparation.input.copied_parts[mutation_index] = std::move(source.parts);
+  if (!source.exists) {
+    preparation.input.absent_sources.insert(mutation.source_namespace());
+  }
+  co_return Status();
+}
+
+}  // namespace deed

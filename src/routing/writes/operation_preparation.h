@@ -1,0 +1,79 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/planner.h"
+#include "routing/reads/sharded_reader.h"
+#include "sharding/distributed_transaction.h"
+
+namespace deed {
+
+// What an operation acquires before its record can be appended: the parts that it copies from other
+// leaders under an epoch pin, and the intents of the shards that it cannot change in that record.
+class Preparation {
+ public:
+  enum class Need { kNothing, kBlocks, kUnlock, kCopiedParts, kIntents };
+
+  Preparation(SessionPointer session, const pb::Request& request);
+  Preparation(const Preparation&) = delete;
+  Preparation& operator=(const Preparation&) = delete;
+  ~Preparation();
+
+  // Keeps the log's min_epoch at or below `epoch` (S16).
+  void Pin(Epoch epoch);
+  std::optional<Epoch> pin() const { return pin_; }
+
+  // Returns what the operation needs before one record of this leader can execute it. With
+  // kNothing, it sets `input.namespaces`, which the caller must release before it suspends or
+  // appends. Requires that the session leads the home shard.
+  Need CollectNamespaces(TimePoint now);
+
+  const SessionPointer session;
+  const pb::Operation& operation;
+  const ShardId home_id;
+  // The mutated namespaces, and the sources that cannot be read at one instant otherwise.
+  std::set<std::string> locked_names;
+  // The absent namespaces that only clones with `ignore_missing` read. They are not locked.
+  std::vector<std::string> ignored_sources;
+  PlannerInput input;
+  ShardLeaderPointer blocking_shard;  // For kUnlock.
+  std::unique_ptr<DistributedTransaction> transaction;
+
+ private:
+  Need CollectLockedNamespace(const std::string& name, TimePoint now);
+  void AddView(const std::string& name, const ShardLeaderPointer& shard);
+
+  std::optional<Epoch> pin_;
+};
+
+// The steps of a Preparation that suspend.
+class OperationPreparer {
+ public:
+  OperationPreparer(const CommitTry::Dependencies& commit, NamespaceReader& reader,
+                    ShardedReader& shards)
+      : commit_(commit), reader_(reader), shards_(shards) {}
+
+  // Tries to satisfy `need`. Success with kIntents sets `preparation.transaction`.
+  Task<Status> Satisfy(Preparation& preparation, Preparation::Need need, const PeerRequest& request,
+                       TimePoint deadline);
+
+  // Returns after the next change to the locks of `shard`, or earlier. Fails at `deadline`.
+  Task<Status> WaitForUnlock(ShardLeaderPointer shard, TimePoint deadline);
+
+ private:
+  Task<Status> SelectLockedSources(Preparation& preparation, TimePoint deadline);
+  Task<Status> ConfirmAbsence(const std::vector<std::string>& namespace_names, TimePoint deadline);
+  Task<Status> ReadCopiedParts(Preparation& preparation, TimePoint deadline);
+  Task<Status> ReadSource(Preparation& preparation, int mutation_index, TimePoint deadline);
+
+  const CommitTry::Dependencies& commit_;
+  Runtime& runtime_ = commit_.runtime;
+  NamespaceReader& reader_;
+  ShardedReader& shards_;
+};
+
+}  // namespace deed
