@@ -25,7 +25,7 @@ The leader is the run that has the claim, so S103 stays the only fence. It assig
 | Workers take tasks from a queue | They would race for the same task. The leader must watch them in any case, to end the run. |
 | Leases as TTLs | Only a server removes an expired part, and a backup may have none. |
 
-[backup.md](../docs/backup.md#performance) has the figures, which mostly miss the target. An earlier series with 100 parts of 4 MB for each worker took 55.6, 49.5 and 59.1 s with 1, 2 and 4 workers.
+[The last section](#scaling-and-lag) has the figures, which mostly miss the target. An earlier series with 100 parts of 4 MB for each worker took 55.6, 49.5 and 59.1 s with 1, 2 and 4 workers.
 In a run with 8 workers and 320 parts, the three that were inspected copied 40 or 41 each. It took 5 s before the first byte, of which the probe of the new pool is a part, and 10 s after the last upload.
 That fixed time is what the comparison at equal size loses, as far as it was traced. One worker alone uses only 55% of its link.
 
@@ -41,3 +41,22 @@ The lag was measured only on new pools for 90 s, and nothing was measured above 
 
 The simulator did not catch `recovery_skips_pending_switches` at first, in two searches of about a minute. A run sends eight switches at once, so a pause rarely divides an update.
 With a run that switches one namespace at a time, seed 5 catches it. Seeds 1 and 2 catch the two mutants of S160. All three were switched on in one build, and not run by `check_mutants.py`.
+
+## Scaling and lag
+
+`PYTHONPATH=scripts python3 tests/e2e/time_backup_workers.py scaling --workers 1 8 --part-bytes B --parts-per-worker N` times a first backup, with the start of the commands.
+Each worker has a link of 20 MB/s to each store. These are single runs on that machine, at a load average of 55 to 76. The target is 0.8 of linear.
+
+| Parts for each of 8 workers | One worker copies | Seconds with 1 | Seconds with 8 | Fraction of linear |
+|---|---|---|---|---|
+| 100 of 4 MB | An eighth | 50.1 | 64.2 | 0.78 |
+| The same | All | 290.3 | 64.2 | 0.57 |
+| 500 of 500 KB | An eighth | 57.6 | 66.0 | 0.87 |
+| 4,000 of 10 KB | An eighth | 17.2 | 49.2 | 0.35 |
+
+`time_backup_workers.py lag --nodes N --workers W --duration 90` follows a new pool under the [reference workload](../docs/benchmark.md) of 133 parts/s for each node. The target is a lag below a minute.
+
+| Nodes | Workers | Median lag | Greatest lag | Load average |
+|---|---|---|---|---|
+| 3 | 1 | 12.5 s | 17.9 s | 40 |
+| 8 | 4 | 14.7 s | 21.2 s | 89 |

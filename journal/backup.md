@@ -35,7 +35,7 @@ like S43 over all shards of the pool, which delays every writer. Version 0.3.0 o
   from a snapshot, made it 6.4 s.
 - A part's commit had retries inside the retries of its job. With `--timeout 3`, a destination that corrupts reads failed the run after 40.1 s. With one level, it takes 12.6 s.
 
-[backup.md](../docs/backup.md#performance) has the timings. Small parts reach about 500 a second: each takes two commits and five reads in sequence, on one of 256 threads.
+[The last section](#timings) has the timings. Small parts reach about 500 a second: each takes two commits and five reads in sequence, on one of 256 threads.
 
 ## On the injected runtime
 
@@ -74,3 +74,17 @@ The single listing was a mistake. With it, `test_commits_of_many_small_parts_fin
 The likely reason is that the lookup waits behind the link's queue, and so keeps a new try from adding bytes while [hedges fill that queue](bugs/hedges_multiply_uploads_behind_proxy.md). That was not traced.
 Each try now makes the lookup again, concurrently with the resolve in the source, and 40 of 40 runs passed. At a load average of 100, a backup of 4,000 small parts then took 16.1 and 16.0 s,
 and one of 600 parts of 2.2 MB 17.5 and 15.4 s. A backup without changes was no slower than the old one in that comparison.
+
+## Timings
+
+`PYTHONPATH=scripts python3 tests/e2e/time_backup.py`, one run between two emulators with the `s3` model. The 32-core AMD EPYC machine had a
+load average of about 90 from other work. Times are seconds, with the command's start.
+
+| Pool | First backup | After 1% new parts | After no change |
+|---|---|---|---|
+| 2,000 parts of 10 files of 1 KiB | 7.8 | 4.4 | 3.2 |
+| 20,000 of them | 38.1 | 5.0 | 4.3 |
+| 2,000 of them in 100 namespaces | 9.8 | 5.4 | 4.1 |
+| 20,000 of them in 1,000 namespaces | 59.8 | 16.4 | 10.6 |
+| 10 parts of 4 files of 8 MiB (one new part) | 6.2 | 4.8 | 3.3 |
+| 100 of them | 15.4 (0.22 GB/s) | 4.4 | 3.4 |

@@ -22,7 +22,7 @@ about real processes. The emulator must also stay far from saturation under 300 
 
 ## Measurements
 
-`docs/emulator.md` has the figures. Large PUTs reach 0.49 GB/s per core, against 0.66 GB/s for MD5 alone
+[The last section](#capacity) has the figures. Large PUTs reach 0.49 GB/s per core, against 0.66 GB/s for MD5 alone
 (`openssl speed -evp md5`).
 
 With the `s3` model, 4,096 connections allow about 59,000 PUT/s. Runs reached 52,000 with 1 KiB bodies and
@@ -37,3 +37,25 @@ idle machine before concluding anything about headroom.
   repeated token. Tokens now start with a nonce.
 - The HTTP server omitted `100 Continue` for an empty body, which HTTP permits. Each CLI test that uploaded
   an empty file then stalled for 60 s. Sending it took the test from 68 s to 9 s.
+
+## Capacity
+
+```
+build/release/bin/deed-emulator --threads 8 EMULATOR_OPTIONS &
+build/release/bin/deed-emulator-load http://127.0.0.1:9000 --duration 3 LOAD_OPTIONS
+```
+
+Each figure is one run over loopback on a 32-core AMD EPYC virtual machine that also ran the load
+generator and unrelated builds. The generator uses deedstore's S3 client and verifies every read.
+
+| Emulator options | Load options | Requests/s | GB/s | Emulator cores |
+|---|---|---|---|---|
+| `--latency none` | `--method PUT` (1 KiB) | 265,000 | 0.27 | 7.9 |
+| `--latency none` | `--method GET` (1 KiB) | 287,000 | 0.29 | 8.0 |
+| `--latency none` | `--method PUT --bytes 4194304 --connections 4` | 937 | 3.9 | 8.0 |
+| `--latency none` | `--method GET --bytes 4194304 --connections 4` | 1,847 | 7.8 | 3.9 |
+| `--latency s3` | `--bytes 32768 --threads 75 --connections 64` | 37,000 | 1.2 | 6.3 |
+| `--latency none --data-dir DIR` (ext4) | `--method PUT` (1 KiB) | 3,900 | 0.004 | 3.9 |
+
+MD5 bounds uploads at 0.66 GB/s per core on that machine. An object takes about 320 bytes of memory
+besides its body (20 million objects with 59-byte keys).

@@ -1,7 +1,7 @@
 # Fault runs on real processes
 
 The simulator replaces the sockets, the HTTP layers, the allocator and process start. These runs cover
-them. [docs/benchmark.md](../docs/benchmark.md#fault-runs) has the scenarios, and [bugs.md](bugs.md) what
+them. [tests/faults/README.md](../tests/faults/README.md) has the scenarios, and [bugs.md](bugs.md) what
 they found. No run had a violation or a problem in `fsck --verify-data`.
 
 "Shared machine" is a 32-core AMD EPYC virtual machine that also ran builds, with a load average of 50

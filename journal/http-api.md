@@ -45,3 +45,24 @@ was 780 MiB.
 
 A part of 100,000 files took 36 s with one `fsync` per file, and 6 s with one `syncfs`. `syncfs` also
 waits for other programs' writes, so it is used only above 1,000 files.
+
+## Latency of the Python client
+
+Medians in milliseconds, one call at a time on one node with the emulator's `s3` latency model. The
+machine was a 32-core AMD EPYC virtual machine that ran other work too (load average 28 to 49), so
+differences of a few percent are noise. "Bare HTTP" sends a ready tar archive, or discards the one that
+it receives.
+
+```sh
+ninja -C build/release deed deed-emulator deed-library-bench
+/usr/bin/python3 tests/python_client/measure_latency.py
+```
+
+| Part | Samples | Publish: C++ library | Bare HTTP | `publish` | Read: bare HTTP | `read_part` |
+|---|---|---|---|---|---|---|
+| 10 files of 1 KiB | 400 | 61 | 64 | 65 | 59 | 56 |
+| 1,000 files of 1 KiB | 300 | 74 | 83 | 94 | 74 | 119 |
+| 16 files of 4 MiB | 30 | 328 | 375 | 344 | 208 | 229 |
+
+`publish` uses 0.5, 7 and 3 ms more CPU time than the bare request. `read_part` and `fetch` spend about
+37 µs per file in `tarfile`.

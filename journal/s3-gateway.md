@@ -132,7 +132,7 @@ UploadPart now rebinds one entry of its upload, and the abort is conditional on 
 
 A file of 1 MiB or more is a blob and then a commit: two store writes in a row, where a direct PUT is one.
 A multipart upload adds a commit at each end. ClickHouse's wide insert was therefore slower through the
-gateway, and its compact insert faster; docs/integrating.md has the figures. Not tried: committing a large
+gateway, and its compact insert faster; [the figures](#clickhouse-through-the-gateway) are below. Not tried: committing a large
 object's record together with its upload.
 
 A trace of one wide insert showed the serial steps that the direct route lacks, all in the multipart upload of
@@ -188,3 +188,51 @@ A virtual-host PUT under an unknown domain was read as CreateBucket, and got 200
 | A retry after `receipt-retention` executes twice. | No finite state recognizes every late retry. The gateway refuses a retention below an hour. A flag overrides that, because a pool's retention is fixed at its creation. |
 | A continuation token moved to the current instant after any `expired`. | The token has the time of its first page, and an expiry within `gc-retention` is an error. A later one still moves, because S3 clients do not restart a listing. |
 | A client without invocation ids gets 503 for a write that committed. | `x-amz-meta-deed-call-id` names the call. It is not stored, because a tool that copies metadata would repeat the id in another call. |
+
+## ClickHouse through the gateway
+
+One insert at a time into ClickHouse 26.7, with merges stopped and the emulator's `s3` model
+(`measure.py clickhouse`; the medians of three runs on a shared 32-core AMD EPYC machine at a load average of
+18 to 29):
+
+| Insert | Route | Time, ms | Store PUTs | Store GETs | $ per million inserts |
+|---|---|---|---|---|---|
+| Compact: 1,000 rows | Direct | 133 to 137 | 10 | 0 | 50 |
+| | Gateway | 118 to 125 | 2.5 to 2.6 | 1.1 to 1.2 | 13 |
+| Wide: 300,000 rows, 38 MB | Direct | 931 to 993 | 31 | 0 | 155 |
+| | Gateway | 945 to 1,001 | 15.1 to 16.1 | 13.8 to 14.4 | 81 to 86 |
+
+Small files share a PUT, and concurrent inserts share them too. A wide insert took from 4% less to 7% more time
+than the direct one of the same run. A large file is stored first and committed afterwards, but its chunks are
+uploaded in parallel.
+
+## Delta Lake and Lance under lost replies
+
+Three writers made 20 appends each to one table, while about 30% of the store's writes took effect but got an
+error, a reset or the 412 of their own duplicate (`measure.py appends`, two runs at a load average of 26 to 35):
+
+| Format | Route | Appends reported as failed | Of these, committed | Duplicate rows |
+|---|---|---|---|---|
+| Delta Lake 1.5 | Direct | 7, 8 | 7, 7 | 0, 0 |
+| | Gateway | 0, 0 | 0, 0 | 0, 0 |
+| Lance 0.38 | Direct | 23, 19 | 10, 5 | 8, 8 |
+| | Gateway | 0, 0 | 0, 0 | 0, 0 |
+
+## Latency of single requests
+
+Median milliseconds of two runs, one request at a time on one node, with the emulator's `s3` model, on a shared
+32-core AMD EPYC machine at a load average of 18 to 41. The gateway verifies a signed body's SHA-256.
+
+| Object | Samples | Native publish | PUT, signed body | PUT, unsigned body | Native read | GET |
+|---|---|---|---|---|---|---|
+| 10 KiB | 400 | 59, 61 | 62, 58 | 61, 63 | 58, 60 | 56, 57 |
+| 2 MiB | 150 | 194, 208 | 201, 194 | 202, 193 | 87, 82 | 82, 82 |
+| 64 MiB | 25 | 395, 400 | 450, 453 | 382, 417 | 213, 220 | 206, 222 |
+
+A PUT took at most 5% longer than a publish, except for a signed body of 64 MiB, which took 14% longer: its
+SHA-256 is one sequential pass. To measure:
+
+```sh
+./run test-engines
+PYTHONPATH=tests/e2e:scripts /usr/bin/python3 tests/engines/measure.py latency
+```

@@ -101,3 +101,21 @@ Polling the configuration every 10 s raised ten idle nodes above one request a s
 
 The pages of AWS's user guide and FAQ that were searched list request, upload, retrieval and storage fees, and no fee between zones. One third-party
 page claims $0.01 per GB. So it is unknown, and the docs give both costs.
+
+## Simulated latency and cost
+
+These figures are from the [load simulator](../docs/testing.md#load-simulator), with the reference workload on nine nodes, whose tables share three
+logs: `deed-load-sim SCENARIO --duration 10`.
+
+| Scenario | Publish p50 / p99 / p99.9, ms | Per million parts | Uploaded per part |
+|---|---|---|---|
+| `zonal` | 19 / 33 / 39 | $1.36 | 168 KB |
+| `zonal_brownout`, in all four buckets | 27 / 47 / 57 | $1.43 | 175 KB |
+| `zonal_outage`, of one bucket | 21 / 38 / 44 | $0.98 | 118 KB |
+| `zonal_loss`, of one bucket | 21 / 38 / 45 | $0.96 | 116 KB |
+
+The costs include the zonal request, upload and storage fees. They omit the move of surviving parts, which starts after these
+runs end. They assume that a write to another zone's bucket has no transfer fee, for which no statement by AWS was found. Two of the
+three copies cross zones, so a fee of $0.02 per GB would add $2.24.
+
+A resolve is no faster than with standard logs, since it reads the head in the standard bucket.

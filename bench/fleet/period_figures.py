@@ -1,4 +1,4 @@
-"""The figures of one period of a run. docs/benchmark.md describes them."""
+"""The figures of one period of a run. bench/README.md describes them."""
 
 import statistics
 

@@ -2,7 +2,7 @@
 """Measures the cases that have a target on one machine, and prints a Markdown table.
 
 Alternates between the given versions of the nodes. Every run has a new cluster and checks its
-answers. The exit code is 1 if one fails that check. See docs/benchmark.md.
+answers. The exit code is 1 if one fails that check. See bench/README.md.
 """
 
 import argparse

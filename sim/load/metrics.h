@@ -1,4 +1,4 @@
-// Turns measurements into the named values that targets refer to. docs/testing.md defines them.
+// Turns measurements into the named values that targets refer to. README.md defines them.
 #pragma once
 
 #include <array>

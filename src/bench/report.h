@@ -1,4 +1,4 @@
-// The output of a benchmark. docs/benchmark.md describes the fields.
+// The output of a benchmark. bench/README.md describes the fields.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// The parameters of a benchmark. docs/benchmark.md describes each of them.
+// The parameters of a benchmark. bench/README.md describes each of them.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Checks a history against the five promises. docs/benchmark.md says what that proves.
+// Checks a history against the five promises. README.md says what that proves.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The history file format: one JSON object per event and line. See docs/benchmark.md.
+// The history file format: one JSON object per event and line. See README.md.
 #pragma once
 
 #include <cstddef>

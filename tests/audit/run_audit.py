@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Records clients under faults, and checks the record against the promises.
 
-The default role, `local`, runs all the others on this machine. docs/testing.md shows how to spread
+The default role, `local`, runs all the others on this machine. README.md shows how to spread
 them over several machines. The exit code is 1 for a violation, and 3 for a gap in the coverage.
 """
 

@@ -1,4 +1,4 @@
-"""Prints the figures of docs/s3-gateway.md and docs/integrating.md.
+"""Prints the figures of journal/s3-gateway.md and journal/arrow-dataset.md.
 
 Usage, after "./run test-engines":
     export PYTHONPATH=tests/e2e:scripts
