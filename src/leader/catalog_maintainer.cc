@@ -179,8 +179,12 @@ Task<Status> CatalogMaintainer::RewriteShard(SessionPointer session, ShardLeader
         co_await WaitUntilEditable(*session, shard, GetInheritanceIndex(*shard)));
     DEED_CO_RETURN_IF_ERROR(co_await FlushShard(session, shard));
   }
-  while (!work.busy_tiers.empty()) {
-    co_await work.compaction_ended.Wait();
+  while (!work.busy_tiers.empty() || !session->CanAppend(shard->id())) {
+    if (work.busy_tiers.empty()) {
+      DEED_CO_RETURN_IF_ERROR(co_await session->WaitUntilIdle(kNoDeadline));
+    } else {
+      co_await work.compaction_ended.Wait();
+    }
   }
   co_return co_await CompactTiers(session, shard, /*rewrites_all=*/true);
 }
@@ -258,6 +262,12 @@ Task<Status> CatalogMaintainer::FlushShards(SessionPointer session,
 
 Task<Status> CatalogMaintainer::CompactTiers(SessionPointer session, ShardLeaderPointer shard,
                                              bool rewrites_all) {
+  // S115: a large record raises the inheritance index in its first step, and edits the runs in its
+  // last one. The compaction stays due.
+  if (!session->CanAppend(shard->id())) {
+    DEED_CHECK(!rewrites_all);
+    co_return Status();
+  }
   const CatalogRunList list = shard->state().part_table().runs();  // Keeps the tiers.
   const std::span<const CatalogTier> tiers =
       rewrites_all ? list.tiers() : SelectDueTiers(*shard, tuning_);
