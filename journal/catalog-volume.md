@@ -22,7 +22,7 @@ The tables are stored as unloaded ones, so the seeder writes no log. The first a
 | The scan for an erasure kept 524,288 ranges, and repeated itself for the others | By calculation, 13 to 26 passes over each shard of that table | Above the limit it keeps one telescoping checksum for each object, and a second scan measures only the objects that this does not show to be filled. | At most two scans, unless over 524,288 objects are unfilled. Not timed by itself. |
 | Writers could outrun the flushes | By reading | They wait above a limit. Adopted parts do not count, or a table of format 3 would be unwritable until it is flushed. | A test with slow packs stays within the limit, and a small table of that leader does not wait. |
 | A table with over 16 MiB of runs was never unloaded | By reading | Its idle timeout grows with its runs instead, since the unloading scans them. | |
-| Placement counted only resident parts | By reading | It counts the indexes of the runs too. | Not measured. A takeover still ignores memory, but the cache bounds it. |
+| Placement counted only resident parts | By reading | It counts the indexes of the runs too. | Not measured by itself. Six tables of 500,000 parts end on one node with 361 MiB, after one peak of 1,099 MiB. A takeover still ignores memory, but the cache bounds it. |
 
 ## Uploads for a part of 200 files
 

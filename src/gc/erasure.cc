@@ -44,6 +44,7 @@ class Erasure {
 
   Task<Result<CollectorRunReport>> Run(ShardWaker wake_shards,
                                        std::optional<Duration> retention_override) {
+    retention_override_ = retention_override;
     DEED_CO_RETURN_IF_ERROR(co_await AdvanceEpoch());
     DEED_CO_ASSIGN_OR_RETURN(const OpenHoldMap initial_holds, co_await ReadHolds());
     if (options_.check_preconditions) {
@@ -97,6 +98,14 @@ class Erasure {
       refusal = CheckRunnable(state, state.suspended_until_clock_ms());
       if (!refusal.ok()) {
         return false;
+      }
+      if (state.clock_ms() >= state.erase_until_clock_ms()) {
+        state.clear_erasure_retention_ms();
+      }
+      if (retention_override_ &&
+          (!state.has_erasure_retention_ms() ||
+           ToMilliseconds(*retention_override_) < state.erasure_retention_ms())) {
+        state.set_erasure_retention_ms(ToMilliseconds(*retention_override_));
       }
       // Leaders remember the numbers. A repair of the state resets them, but not the round.
       request_number_ = std::max(state.erasure_request_number() + 1,
@@ -304,6 +313,7 @@ class Erasure {
   StateRegister state_{pool_};
   uint64_t request_number_ = 0;
   Epoch view_epoch_ = 0;
+  std::optional<Duration> retention_override_;
   std::set<uint64_t> sealed_log_ids_;  // In the cut that has shown the latest request executed.
   uint64_t rebuild_count_ = 0;         // After the latest step.
   IndexRootPointer root_;              // Likewise.

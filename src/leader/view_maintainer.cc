@@ -83,11 +83,24 @@ class ViewMaintainer {
     co_return views.is_sweeping();
   }
 
-  // S117. An erasure ends the retention period, like that of the removals in segments.
+  // Only an erasure with an override shortens the retention period, as it does for deletions.
+  bool IsRetained(const ShardLeader& shard, uint64_t time_ms) {
+    const pb::CollectorState* state = epochs_.polled_state();
+    if (epochs_.erasure_request_number() != 0 && state != nullptr &&
+        state->has_erasure_retention_ms()) {
+      const uint64_t now_ms = session_.retention().CreateTimestampMs();
+      if (now_ms - std::min(now_ms, time_ms) >= state->erasure_retention_ms()) {
+        return false;
+      }
+    }
+    return time_ms >= shard.GetMinHistoryTimeMs();
+  }
+
+  // S117
   void ExpireFormerRuns(const ShardLeader& shard) {
     const PartTable& table = shard.state().part_table();
     while (const std::optional<pb::FormerRuns> former = FindOldestFormerRuns(table)) {
-      if ((former->time_ms() >= shard.GetMinHistoryTimeMs() && erasure_request_number_ == 0) ||
+      if (IsRetained(shard, former->time_ms()) ||
           shard.views().table().HasLeaseBelow(former->position())) {
         return;
       }
