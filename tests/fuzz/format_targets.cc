@@ -135,6 +135,7 @@ Seeds CreateManifestSeeds() {
     pb::File& file = *wide_list.add_files();
     file.set_path(std::string(1, letter));
     file.add_extents()->set_hash(std::string(32, letter));
+    file.mutable_extents(0)->set_size(1);
   }
   return {
       JoinFields({EncodeText(R"(spans { object_id: "s0123456789abcd" size: 100 })", pb::Content()),
