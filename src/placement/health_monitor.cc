@@ -65,7 +65,7 @@ Task<> HealthMonitor::Run() {
       continue;
     }
     if (!dependencies_.policy.degradation().empty()
-            ? now >= recovery_time_ || (is_network_slow_ && GetHealthyFraction() < 0.5)
+            ? now >= recovery_time_
             : congestion_.HasSlowedDown() || now >= network_check_time_ ||
                   GetStoreDelay() > tuning_.slow_store_delay) {
       checks_.Spawn(CheckSuspicion());
@@ -199,14 +199,12 @@ Task<bool> HealthMonitor::IsNetworkAnOutlier() {
 }
 
 // While the fleet has a backlog, an evacuation would only move it, and add the loads of the shards.
-bool HealthMonitor::AreMostPeersHealthy() const { return GetHealthyFraction() > 0.66; }
-
-double HealthMonitor::GetHealthyFraction() const {
+bool HealthMonitor::AreMostPeersHealthy() const {
   const auto peers = dependencies_.members.ListLivePeers();
-  const auto healthy_count = std::ranges::count_if(peers, [](const pb::MemberRecord* peer) {
+  const size_t healthy_count = std::ranges::count_if(peers, [](const pb::MemberRecord* peer) {
     return !peer->is_congested() && !peer->is_draining();
   });
-  return static_cast<double>(healthy_count) / std::max(1.0, static_cast<double>(peers.size()));
+  return healthy_count > 0 && 3 * healthy_count >= 2 * peers.size();
 }
 
 // The node and its witnesses write objects at the same time.

@@ -60,7 +60,6 @@ class HealthMonitor {
   Task<bool> IsNetworkAnOutlier();
   Task<bool> IsStorePathAnOutlier();
   bool AreMostPeersHealthy() const;
-  double GetHealthyFraction() const;
   std::vector<std::string> DrawWitnesses();
   Duration GetStoreDelay() const;
   void Degrade(std::string reason);
