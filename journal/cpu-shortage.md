@@ -69,3 +69,10 @@ On the fleet many of them need a new connection, the node first waits up to 10 s
 It now waits for no peer if it knows 16. A caller whose leader has announced its exit reads the binding, instead of pinging several successors on new connections.
 Shards below a load of 10 no longer return to their writers. Handing over during the wait for running calls was not built. The handshakes of the new mesh remain:
 ten restarts a second cost about 36 cores.
+
+## Open
+
+- With the last changes, `starved_machine` recovers after 4.25 s with seeds 1 and 4, and 6 s with seed 2. With seed 3, the last 5 s still have a p99 of 404 ms. In a fleet of 16,
+  the calls to the starved machine can be most of a healthy node's recent samples, so that node reports a backlog too. One sample for each peer and interval should correct that.
+  For the same reason, ending a degradation once half of the peers have a backlog failed: the node returned just as it had handed its tables over.
+- Seed 3 of `cpu_shortage` has one seal, and a p99 of 11 s during the fault. Its cause was not traced.
