@@ -80,6 +80,7 @@ class TransferScenario {
     }
     if (reporter_.Check(has_stopped.IsReady(), "S152: a transfer does not end")) {
       CheckFinalState(checker);
+      CheckInterruptedExchange(checker);
     }
     return {.violations = reporter_.violations(), .counters = cluster_.GetCounters()};
   }
@@ -387,6 +388,29 @@ class TransferScenario {
       status = checker.Run(CheckPoolOnce(checker, {.verify_data = true}));
     }
     reporter_.Check(status.ok(), "S155: the final fsck has failed: {}", status.message());
+  }
+
+  // No node resolves the intents, and nothing changes, so the check has no reason to fail.
+  void CheckInterruptedExchange(SimNode& checker) {
+    const TransferOracle::Layout& layout = oracle_.layout();
+    SimNode& node = *nodes_.front();
+    std::ignore = SpawnFuture(
+        node.tasks(),
+        node.core().Commit({{ExchangeNamespaces{layout.begin()->first, layout.rbegin()->first}}}));
+    // A leader that has logged its intent logs no resolution, so only the other shards apply
+    // theirs.
+    cluster_.scheduler().RunFor(std::chrono::milliseconds(random_.DrawInteger(50, 300)));
+    cluster_.server().SetFaults({{.methods = {StoreMethod::kPut},
+                                  .client = random_.DrawElement(nodes_)->address(),
+                                  .error_before_apply = 1}});
+    cluster_.scheduler().RunFor(500ms);
+    for (SimNode* each : std::exchange(nodes_, {})) {
+      cluster_.CrashNode(*each);
+    }
+    cluster_.scheduler().RunFor(10s);
+    const Status status = checker.Run(CheckPoolOnce(checker, {}));
+    reporter_.Check(status.ok(), "S155: the check of a stopped pool has failed: {}",
+                    status.message());
   }
 
   RandomSource random_;
