@@ -499,6 +499,37 @@ TEST_F(IdClaimTest, ARestoreWithAnAbortedKeyBindsNothing) {
   EXPECT_THAT(ListNames(GetNode(), "copy"), IsEmpty());
 }
 
+// A rejected use has left its claim in another shard, which keeps that receipt longer.
+TEST(ExpiredClaimTest, AnOperationWhoseReceiptHasExpiredIsNotReportedAsReused) {
+  sim::Cluster cluster;
+  cluster.default_config().options.pool_settings.receipt_retention = 20s;
+  sim::SimNode& node = cluster.StartNode("n0");
+  ASSERT_THAT(Publish(node, "t", "part"), IsCommitted());
+  const OperationId id = node.core().CreateOperationId();
+  ASSERT_THAT(Commit(node, {{Remove{"t", "part"}}, id}), IsCommitted());
+  for (int index = 0; index < 12; ++index) {
+    cluster.scheduler().RunFor(10s);
+    ASSERT_THAT(Publish(node, "t", fmt::format("p{}", index)), IsCommitted());
+  }
+  EncodedTransaction encoded = *EncodeTransaction({Remove{"t", "part"}});
+  encoded.operation.set_operation_id(std::string(ViewBytes(id.bytes)));
+  IdClaims::Denial denial{"t", {}};
+  denial.reply.set_code(pb::Reply::OK);
+  pb::Receipt& claim = *denial.reply.mutable_receipt();
+  claim.set_operation_id(encoded.operation.operation_id());
+  claim.set_refusal(pb::Receipt::ABORTED);
+  claim.set_mutation_digest(encoded.operation.mutation_digest() + 2);
+  claim.mutable_slot()->set_sequence(1);
+  NodeComponents& components = node.core().components();
+  IdClaims claims(
+      {node.runtime(), components.shard_maps, components.sender, components.sharded_reader},
+      encoded.home, encoded.operation, {"t"});
+  const Result<pb::Reply> reply =
+      node.Run(claims.AnswerDeniedOperation(denial, node.runtime().GetTime() + 10s));
+  ASSERT_TRUE(reply.ok());
+  EXPECT_EQ(reply->code(), pb::Reply::BELOW_HORIZON);
+}
+
 // A leader of 0.3.0 ignores unknown fields, and rejects the types above CONCATENATE.
 TEST(OperationEncodingTest, AConditionalDropHasATypeThatOlderLeadersReject) {
   const auto get_type = [](const Drop& drop) {

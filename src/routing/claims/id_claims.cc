@@ -15,6 +15,18 @@ namespace {
 constexpr uint64_t kRestoreDigest = 2;
 constexpr uint64_t kUnknownUseDigest = 4;
 
+// Requires that `reply` has no stored receipt. If it is OK, a live part has the id, and may be that
+// of another use.
+pb::Reply ConvertToBelowHorizon(pb::Reply reply) {
+  if (reply.code() == pb::Reply::OK) {
+    const OperationId id{CopyBytes<16>(reply.receipt().operation_id())};
+    reply.set_code(pb::Reply::BELOW_HORIZON);
+    reply.set_horizon_ms(id.GetTimestampMs() + 1);
+    reply.mutable_receipt()->clear_bound_names();
+  }
+  return reply;
+}
+
 }  // namespace
 
 bool IdClaims::AreComplete() const {
@@ -42,6 +54,13 @@ Task<Result<pb::Reply>> IdClaims::AnswerDeniedOperation(Denial denial, TimePoint
   }
   DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await FindOwnReceipt(denial, deadline));
   const pb::Receipt& receipt = reply.receipt();
+  // The receipts of the shards expire at different times. If its own has expired, the operation may
+  // have been executed before a rejected use left its claim.
+  const bool may_have_expired = reply.code() == pb::Reply::BELOW_HORIZON ||
+                                (reply.code() == pb::Reply::OK && !receipt.has_slot());
+  if (other.has_slot() && may_have_expired) {
+    co_return ConvertToBelowHorizon(std::move(reply));
+  }
   if (other.has_slot()) {
     // The operation may have been executed with a claim that is lost, or by a version before 0.4
     // without one. An ABORTED receipt with its digest is only its claim in the home.
@@ -49,16 +68,7 @@ Task<Result<pb::Reply>> IdClaims::AnswerDeniedOperation(Denial denial, TimePoint
                              receipt.mutation_digest() == operation_.mutation_digest();
     co_return is_executed ? reply : denial.reply;
   }
-  if (receipt.has_slot()) {
-    co_return reply;
-  }
-  if (denial.reply.code() == pb::Reply::OK) {  // A live part has the id, whose receipt has expired.
-    const OperationId id{CopyBytes<16>(other.operation_id())};
-    denial.reply.set_code(pb::Reply::BELOW_HORIZON);
-    denial.reply.set_horizon_ms(id.GetTimestampMs() + 1);
-    denial.reply.mutable_receipt()->clear_bound_names();
-  }
-  co_return denial.reply;
+  co_return receipt.has_slot() ? reply : ConvertToBelowHorizon(std::move(denial.reply));
 }
 
 // S110: a delayed try with a lost claim must not be executed after the id is reported as reused, so
