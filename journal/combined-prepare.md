@@ -48,3 +48,8 @@ The rename test had failed with some seeds because its p99 was within 2% of its 
 
 The target of 550 ms for merges is missed. Half of them publish first, then read, and then wait twice for the slowest of several writes. [Published cuts](shards.md#published-cuts) delay a few percent of them further. In the
 five seconds of `one_table` without a cut, the p99 was 521 ms instead of 717, even before this change.
+
+## Mutants
+
+Seeds 3016, 3239 and 3610 caught `deferred_lock_ignores_version`. `deferred_lock_ignores_time` survived searches of a few minutes, since its check needs a home whose clock is behind the commit of a source. The simulator does not check the times of conditions at all.
+`combined_prepare.pml` covers both halves of S169, and `AMergeLocksFirstIfASourceWasRequiredAfterItsTime` tests the second one.
