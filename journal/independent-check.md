@@ -132,3 +132,70 @@ of the S3 API, and was not a comparison with the text of its reference.
 
 - A key with a character that XML 1.0 lacks makes the replies of multipart requests unparsable.
 - `deed fetch` cannot write a path component above the file system's 255 bytes. It fails with that cause.
+
+## The new features of 0.5.0
+
+A model that wrote none of the product's code made this check, on twelve builds from `00ea710d` to `ea5b6f22`. [promises.md](promises.md) lists the earlier promises, and
+[the checker's README](../tests/history_checker/README.md) those that it checks. The manual adds these:
+
+| Page | Promise | Checked by |
+|---|---|---|
+| Tables | A rename or an exchange is atomic. Views, revisions, replaced versions and the undo of drops stay usable, and no version is reused. | `--exchange-weight`, and the row feature `exchange` |
+| Tables | Snapshots, restores, backups and imports keep sequences. | `row_workload.py` |
+| Views | A restore with `keep_existing` binds no part beside its merge. | The row feature `keep_existing`. Once: 3,000 parts beside six renaming clients. |
+| Backup | Any worker may be killed or paused. A recovered pool has every row that was acknowledged before the last report, once. | The row feature `workers`, which recovers while they run |
+| Disk cache | Damaged files never cause wrong bytes. | `--disk-cache` and the fault `cache_damage` |
+| Disk cache | An erasure removes the cached bytes within 5 s. | A variant of `check_erasure.py` that searched the directories after 6 s |
+| Audit | Each outcome names the sender of one try. The log has each recent change. | Every committed outcome, and `check_log`; only without tokens |
+| Python | An open upload saves nothing before its commit. | The row feature `open_uploads` |
+| Operations | A shortage of CPU time or a small `memory-limit` costs only time. | The faults `cpu_quota` and `cpu_quota_all`, one fault run on a single core, and a limit of 256 MiB |
+
+### Runs
+
+They shared a 32-core machine with builds and tests, at a load average of 17 to 90. So they measure no latency. Each seed was new, except in the repetitions after a fix and in one run of the checker's own test.
+
+| Program | Runs | Failed |
+|---|---|---|
+| `run_history.py` | 49 | 13: one by finding 1, nine by finding 5 or the documented refusal of S145, and three by the mistakes below |
+| The checker as it was for 0.4.0, unchanged | 7 | 0 |
+| `fault_runner.py`: `every-fault`, `shards`, `partitions`, `store`, `zonal` and `processes` | 12 | 0 |
+| `check_erasure.py`, five of them with exchanges | 6 | 0 |
+
+The history runs had about 180,000 modeled operations, 93,000 more of the Python client, and 1,145 faults. They used the default settings and forced splits, plain and aligned ids,
+zonal logs, retention periods down to 1 s, wrong clocks, missing objects, upgrades from 0.4.0, and once MinIO. No run failed from `6b38e988` on.
+The builds `5ea5669c`, `f439c4a6` and `35097635`, with 21 runs, may have had a stale object file from the compiler cache.
+
+Two runs failed because the checker sent renames to a build without them. One expected a backup of 0.4.0 to keep a sequence; that cause is inferred from the time of the part.
+The checker now compares only the sequences of parts that this release has bound. It permits the refusal of S145 after a transfer, unless a view or the drop of all parts retains the state.
+
+### Findings
+
+| | Finding | Found by | State |
+|---|---|---|---|
+| 1 | A node with a disk cache aborted on a part with 16 or more files. It parsed the compact file list as a plain one. | The first run with both | Fixed in `35097635` |
+| 2 | The documented undo of a prefix's drop after a rename bound parts beside their merged form. | A script | Fixed in `28190c97` |
+| 3 | After a put with the greatest permitted sequence, backups of the pool and restores of the table failed. The sixth exchange stayed `unresolved`. | A script | Fixed in `f439c4a6` |
+| 4 | A backup [lists a renamed table](bugs/backup_lists_renamed_table.md) that had no properties. | A script | Open |
+| 5 | A view or a drop of a table without properties could not be restored after two changes of them, such as two exchanges. | `--exchange-weight` | Fixed in `97aa181e` |
+
+In two overloaded runs, an undo got 410 after the run's undo period of 40 s had passed. That is permitted, but those runs kept no record of why the drop and its undo took so long.
+
+Not covered: tokens and rate limits, TLS, the C++ and C libraries, DuckDB, a full or slow cache disk, backups between two stores, the bound of `memory-limit` itself, and several machines.
+
+### Repeating it
+
+Each of these takes about 90 s and two cores:
+
+```sh
+run=tests/history_checker/run_history.py
+$run /tmp/run1 --seed 4601 --nodes 4 --owners 12 --tables 4 --exchange-weight 4 --wide-fraction 0.2 --disk-cache \
+  --row-features backup,restore,export,keep_existing,open_uploads,exchange --faults all+cpu_quota,cpu_quota_all,cache_damage,fsck \
+  --extra-options '--split-load 20 --join-delay 0.5 --catalog-limit 65536' --max-fault-s 4 --fault-interval-s 2
+$run /tmp/run2 --seed 4602 --defaults --period 0 --resolver-processes 1 --exchange-weight 3 \
+  --row-features workers,large,exchange --faults all+cpu_quota,cpu_quota_all
+$run /tmp/run3 --seed 4603 --nodes 4 --owners 12 --zonal --aligned-fraction 0 --id-racers 8 \
+  --faults all+zonal_bucket,zonal_switch,clock,cpu_quota --max-fault-s 4
+$run /tmp/run4 --seed 4604 --nodes 3 --owners 8 --tables 8 --exchange-weight 5 --wide-fraction 0.3 --large-fraction 0.3 --retention 1 --undo-period 10 \
+  --extra-options '--split-load 15 --gc-interval 0.1 --gc-erasure-period 0.5 --catalog-limit 16384 --memory-limit 256MiB' --max-fault-s 3
+$run /tmp/run5 --seed 4605 --nodes 4 --owners 12 --wide-fraction 0.2 --older-bin-directory OLD_BIN --paused-older-nodes 1 --max-fault-s 3
+```

@@ -215,3 +215,4 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `report_collapse` bounds the p99 from 60 s after the fault, and no longer accepts a backlog that drains | Stricter | |
 | `claim_witness.pml` reserves no id after the lease is closed; the mutants `intent_times_out`, `reserved_version_reused`, `id_replaced_after_retry` and `own_claim_reported_as_abort` have new patterns | Equal | They follow the code. The model keeps its property and its four mutants. |
 | `views_starve_writes` must pass | Stricter | The bug is fixed. |
+| The history checker permits an expired feed, and the refusal of S145 for a state whose properties nothing retains, in a table that was renamed or exchanged. Its model skips the versions of properties in an outcome. | Not reviewed | Only `--exchange-weight`, which is new and off by default, reaches these cases. `docs/tables.md` permits both errors. |
