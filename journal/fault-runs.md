@@ -114,7 +114,7 @@ ratio depends on the retention in rounds: 15 here and 16 by default. With 5 it w
 | 200,000 | 27,400 | 2.71 s | 0.035 |
 
 These ran with `--rate 400 --warmup 60 --duration 90 --gc-retention 20` and `bench/workloads/churn.json`.
-Up to 2 s of a round is the wait for the writers. [collector.md](../docs/collector.md#performance) has the
+Up to 2 s of a round is the wait for the writers. [volume-figures.md](volume-figures.md#synthetic-index) has the
 fold alone, on far larger indexes.
 
 **Node memory is not flat.** It rose by 0.7 MiB per minute here. In a second run, of 15 minutes, whose other

@@ -44,7 +44,7 @@ suspension, so 900 million blobs extrapolated to 35 to 50 days without any recla
 - **A rebuild keeps garbage,** because the same join shows each listed object without references. The 30,000 blobs of a
   dropped table are deleted 2 rounds after a rebuild, as without one.
 
-The parts were not measured separately. [The manual](../docs/collector.md#performance) has the figures. At 10 million blobs, the
+The parts were not measured separately. [volume-figures.md](volume-figures.md#real-objects) has the figures. At 10 million blobs, the
 emulator's model thread was saturated during the listing, at about 290,000 keys a second. That phase takes over half of a pass.
 The busiest thread of fsck used 17 s, with no function above 14% of it, so nothing was tuned.
 

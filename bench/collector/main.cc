@@ -1,5 +1,5 @@
 // Measures collector rounds against the size of the index. The store is the S3 latency model on
-// virtual time, so store time and CPU time are separate figures. docs/collector.md has the results.
+// virtual time, so store time and CPU time are separate figures. See journal/volume-figures.md.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
