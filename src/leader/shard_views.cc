@@ -1,5 +1,7 @@
 #include "leader/shard_views.h"
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "catalog/internal_parts.h"
@@ -12,6 +14,12 @@ namespace {
 
 // A step takes about half a millisecond.
 constexpr size_t kMaxVisitedCount = 1000;
+
+bool HasInheritedViewBelow(const ViewTable& table, uint64_t epoch) {
+  return std::ranges::any_of(std::views::values(table.leases()), [epoch](const auto& entry) {
+    return entry.view.has_inheritance() && entry.view.epoch() < epoch;
+  });
+}
 
 }  // namespace
 
@@ -36,8 +44,9 @@ std::vector<PartPointer> ShardViews::PlanExpiry(TimePoint now, uint64_t erasure_
     started_erasure_number_ = erasure_request_number;
     sweep_start_.reset();
     is_sweep_due_ = true;
+    erasure_view_epoch_ = erasure_view_epoch;
     if (HasRetainedContent(state_.part_table()) || HasFormerRuns(state_.part_table()) ||
-        HasFormerRuns(state_.part_table()) || state_.part_table().has_drops()) {
+        state_.part_table().has_drops()) {
       min_index = state_.last_index();
     }
   }
@@ -49,6 +58,8 @@ ShardViews::SweepStep ShardViews::PlanSweep(size_t max_part_count, size_t max_by
   is_sweep_due_ = table_.TakeHasEndedView() || is_sweep_due_;
   if (!sweep_start_ && std::exchange(is_sweep_due_, false)) {
     sweep_start_ = kRetainedPrefix;
+    // The end of an inherited view starts another sweep.
+    sweep_finishes_erasure_ = !HasInheritedViewBelow(table_, erasure_view_epoch_);
   }
   SweepStep step;
   if (!sweep_start_) {
@@ -79,7 +90,7 @@ ShardViews::SweepStep ShardViews::PlanSweep(size_t max_part_count, size_t max_by
     return {};
   }
   sweep_start_ = std::move(next_start);
-  if (!sweep_start_) {
+  if (!sweep_start_ && sweep_finishes_erasure_) {
     finished_erasure_number_ = started_erasure_number_;
   }
   return step;

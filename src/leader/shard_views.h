@@ -27,8 +27,8 @@ class ShardViews {
   std::vector<PartPointer> PlanRetention(const Change& change) const;
 
   // Returns the parts of the views that have expired, or that a new erasure request ends (S68). It
-  // ends none from `erasure_view_epoch` on (S81). The caller must append their removal before the
-  // next call of PlanSweep.
+  // ends none from `erasure_view_epoch` on (S81), and waits for the end of the inherited ones
+  // (S117). The caller must append their removal before the next call of PlanSweep.
   std::vector<PartPointer> PlanExpiry(TimePoint now, uint64_t erasure_request_number,
                                       uint64_t erasure_view_epoch);
 
@@ -49,6 +49,8 @@ class ShardViews {
   ViewTable table_;
   bool is_sweep_due_ = true;                // The previous leader may have left a sweep unfinished.
   std::optional<std::string> sweep_start_;  // The least name that the running sweep has not seen.
+  bool sweep_finishes_erasure_ = false;
+  uint64_t erasure_view_epoch_ = 0;
   uint64_t started_erasure_number_ = 0;
   uint64_t finished_erasure_number_ = 0;
 };

@@ -94,8 +94,10 @@ std::vector<PartPointer> ViewTable::FindEndedViews(TimePoint now, uint64_t min_i
   }
   min_expiry_time_ = kNoDeadline;
   const auto check = [&](const Entry& entry) {
-    if (entry.expiry_time <= now ||
-        (entry.view.position().index() < min_index && entry.view.epoch() < min_epoch)) {
+    // S117: the sources of an inherited view may never read the erasure request, and keep theirs.
+    const bool is_erased = entry.view.position().index() < min_index &&
+                           entry.view.epoch() < min_epoch && !entry.view.has_inheritance();
+    if (entry.expiry_time <= now || is_erased) {
       parts.push_back(entry.part);
     } else {
       min_expiry_time_ = std::min(min_expiry_time_, entry.expiry_time);

@@ -35,7 +35,8 @@ class ViewTable {
   const Entry* FindLease(const std::string& id) const;
 
   // Returns the parts of the views that have expired at `now`, or whose position is below
-  // `min_index` and whose epoch is below `min_epoch`. The caller must append their removal.
+  // `min_index` and whose epoch is below `min_epoch`, unless they are inherited. The caller must
+  // append their removal.
   std::vector<PartPointer> FindEndedViews(TimePoint now, uint64_t min_index, uint64_t min_epoch);
 
   // Returns true if a view of all names has a position below `index`.

@@ -3,7 +3,9 @@
 
 #include "catalog/version.h"
 #include "deed/limits.h"
+#include "leader/catalog_maintainer.h"
 #include "node/node_components.h"
+#include "repack/shard_scan.h"
 #include "service/restore.h"
 #include "tests/node/cluster_fixture.h"
 
@@ -194,6 +196,93 @@ TEST_F(TransferTest, AViewOutlastsTwoRenamesAndThePermanentDropOfItsParts) {
   cluster_.scheduler().RunFor(1min);
   EXPECT_EQ(ReadContent({"a", parts[0].name, parts[0].version}), "expired");
   EXPECT_EQ(GetCounter("view.released_inherited"), 2);
+}
+
+// S117: the request of an erasure may end before the leader of a source has read it.
+TEST_F(TransferTest, AnErasureThatMissesTheSourceKeepsThePartsOfItsView) {
+  cluster_.default_config().tuning.placement.min_tenure = 60min;
+  StartNodes();
+  FillTable("a", 1000);
+  ASSERT_THAT(Publish(*nodes_[1], "b", "first"), IsCommitted());
+  ASSERT_THAT(Commit(*nodes_[1], {{Remove{"b", "first"}}}), IsCommitted());
+  const PartInfo part = ListInfos("a").front();
+  const Result<View> view = GetNode().Run(GetNode().core().OpenView({"a", 30min}));
+  ASSERT_THAT(Commit(*nodes_[1], {{RenameNamespace{"a", "b"}}}), IsCommitted());
+  ASSERT_THAT(Commit(*nodes_[1], {{Drop{"b", "", /*is_permanent=*/true}}}), IsCommitted());
+  cluster_.scheduler().RunFor(10s);
+  ASSERT_NE(GetNode().core().components().own_log.Find(ShardId("a")), nullptr);
+  ASSERT_NE(nodes_[1]->core().components().own_log.Find(ShardId("b")), nullptr);
+
+  const auto delay_state_reads = [&]() -> Task<Status> {
+    GetNode().store().SetInterceptor([](const sim::StoreEvent& event) -> Duration {
+      return !event.is_reply && event.key == kCollectorStateKey ? 1min : 0min;
+    });
+    co_await Sleep(nodes_[2]->runtime(), 1s);
+    co_return Status();
+  };
+  const auto erase = [&](Duration timeout, ErasureOptions options) {
+    sim::SimNode& node = *nodes_[2];
+    return node.Run(
+        node.core().EraseGarbage(0s, node.runtime().GetTime() + timeout, std::move(options)));
+  };
+  ASSERT_EQ(erase(30s, {.check_preconditions = delay_state_reads}).code(),
+            StatusCode::kUnavailable);
+  GetNode().store().SetInterceptor(nullptr);
+  cluster_.scheduler().RunFor(3min);
+  ASSERT_TRUE(GetNode().Run(GetNode().core().RenewView({"a", view->id})).ok());
+  EXPECT_EQ(ReadContent({"a", part.name, part.version}), "a" + part.name);
+
+  const Result<CollectorRunReport> report = erase(5min, {});
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_EQ(GetNode().Run(GetNode().core().RenewView({"a", view->id})).code(),
+            StatusCode::kExpired);
+  EXPECT_FALSE(HasObjectWith("ap999"));
+}
+
+TEST_F(TransferTest, AnErasureWithoutAnOverrideKeepsTheRevisionsBeforeARename) {
+  cluster_.default_config().options.collector.retention = 2min;
+  StartNodes();
+  FillTable("a", 1000);
+  const std::string revision =
+      GetNode().Run(GetNode().core().ListParts("a", {.limit = 1}, kNoDeadline))->revision;
+  ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{"a", "b"}}}), IsCommitted());
+  const TimePoint deadline = GetNode().runtime().GetTime() + 1min;
+  EXPECT_EQ(GetNode().Run(GetNode().core().EraseGarbage(std::nullopt, deadline)).code(),
+            StatusCode::kUnavailable);
+  EXPECT_EQ(GetCounter("catalog.expired_former_runs"), 0);
+  EXPECT_EQ(ListInfos("a", revision).size(), 1001);
+
+  const Result<CollectorRunReport> report =
+      GetNode().Run(GetNode().core().EraseGarbage(0s, deadline + 50s));
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_EQ(GetCounter("catalog.expired_former_runs"), 1);
+}
+
+// S115: the first step of the resolution raises the inheritance index, and the last one edits runs.
+TEST_F(TransferTest, ACompactionWaitsForTheLastStepOfALargeResolution) {
+  cluster_.default_config().tuning.leader.max_parts_per_change = 2;
+  StartNodes();
+  FillTable("a", 1000);
+  FillTable("b", 20);
+  OwnLog& own_log = GetNode().core().components().own_log;
+  const ShardLeaderPointer shard = own_log.Find(ShardId("a"));
+  ASSERT_NE(shard, nullptr);
+  const auto exchange = [&]() -> Task<> {
+    const Result<Outcome> outcome =
+        co_await GetNode().core().Commit({{ExchangeNamespaces{"a", "b"}}});
+    EXPECT_THAT(ExpectOutcome(outcome), IsCommitted());
+  };
+  GetNode().tasks().Spawn(exchange());
+  ASSERT_TRUE(cluster_.scheduler().RunUntil(
+      [&] { return shard->state().timeline().message().transfer_index() > 0; }, 10s));
+  ASSERT_FALSE(own_log.GetSession()->CanAppend(shard->id()));
+  ASSERT_GT(GetRunBytes(shard->state().part_table()), 0);
+
+  EXPECT_TRUE(
+      GetNode().Run(own_log.catalog_maintainer().RewriteShard(own_log.GetSession(), shard)).ok());
+  cluster_.scheduler().RunFor(10s);
+  EXPECT_EQ(ListInfos("a").size(), 21);
+  EXPECT_EQ(ListInfos("b").size(), 1001);
 }
 
 TEST_F(TransferTest, ADropIsUndoneAfterTheRenameOfItsTable) {
