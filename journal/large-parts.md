@@ -102,3 +102,55 @@ same time, at a load average of 75 to 120. The generator lagged by up to 40 ms a
 
 A fixed limit protects the segments, but starves the large parts, so none was kept. A limit that follows the link's measured
 bandwidth-delay product was not built.
+
+## Rates of the library and the other interfaces
+
+Unless stated otherwise, measured on a 32-core AMD EPYC virtual machine that ran other work too (load
+average 23 to 59), with mimalloc and default options. One core computes SHA-256 at 1.1 to 1.85 GB/s there,
+usually 1.45.
+
+`deed-library-bench encode --parts 100000 --part-bytes N` measures one core, without I/O (two runs):
+
+| Part | Encoded | SHA-256 of its files alone |
+|---|---|---|
+| 10 files of 1 KiB | 19 us | 10 to 12 us |
+| 10 files of 3 KiB | 40 to 41 us | 29 us |
+
+`bench/library/run.sh s3 'large --parts P --files F --part-bytes N'` publishes from one thread without
+waiting for each commit, then reads and compares the parts on up to 32 threads. Rates are in GB/s. These
+are from a machine of the same size that ran nothing else, where one core computes SHA-256 at 1.61 GB/s:
+
+| Parts | Runs | Publish | Read |
+|---|---|---|---|
+| One file of 4 GiB | 6 | 1.41 to 1.60 | 1.59 to 1.76 |
+| The same with the model `none` | 3 | 1.98 to 2.17 | 3.22 to 3.53 |
+| 400 parts of 8 MiB in 10 files | 6 | 1.50 to 1.56 | 1.94 to 2.23 |
+
+The emulator takes over twice the node's CPU time, and on the loaded machine it limited the publishes (four
+or five runs):
+
+| Parts | Publish | Read |
+|---|---|---|
+| One file of 4 GiB | 0.62 to 1.38 | 1.27 to 1.55 |
+| 10,000 files of 307 KiB | 0.66 to 0.89 | 1.23 to 1.36 |
+| 2,000 files of 1.5 MiB | 0.64 to 0.81 | 1.09 to 1.31 |
+| 30 parts of 100 MiB in 7 files | 0.72 to 1.19 | 1.52 to 2.10 |
+| 400 parts of 8 MiB | 0.54 to 1.15 | 1.04 to 1.71 |
+
+With `--interleaves-files`, which appends 64 KiB to each open file in turn, 2,000 files of 1.5 MiB were published at 0.38 GB/s, and 40 files of 75 MiB at 0.95 GB/s (one run).
+
+The process peaks at 422 to 489 MiB for one part, and at 740 to 870 MiB when 30 or more readers directly
+follow the writer. With `--concurrency 1`, round trips set the time: a part of 8 MiB takes about 0.28 s to
+publish and 0.1 s to resolve and read, and one of 100 MiB 0.39 s and 0.21 s.
+
+`TMPDIR=/dev/shm PYTHONPATH=scripts python3 bench/interfaces/time_large_parts.py` moves one file of 4 GiB with the
+`s3` model (two runs). `fetch` writes to a RAM disk that `cp` fills at 1.3 GB/s.
+
+| Interface | Publish | Read | Node's peak memory |
+|---|---|---|---|
+| HTTP | 0.93 to 1.25 | 1.41 to 1.47 | 464 MiB |
+| CLI, `--node` | 1.03 to 1.35 | 0.87 to 1.02 | 432 MiB |
+| CLI, embedded, with its start and exit | 0.83 to 1.14 | 1.01 to 1.28 | |
+
+A generated part of 20 GiB passed through HTTP at 1.68 GB/s in and 1.60 GB/s out, and the node peaked at
+488 MiB (one run).

@@ -63,3 +63,31 @@ The publishes' own peak, 390 to 480 MiB, is unchanged.
 A read of one file of a part with 100,000 files took 98 ms (median of 30), for the resolve and the
 decoding. With `?version=` and the manifest cached it takes 32 ms, which is the one GET. Entries last
 for 10 s, so that the retention period is overrun by no more than that, and then only with right bytes.
+
+## Durations of the commands
+
+| Command | Size | Time | Ten times the size |
+|---|---|---|---|
+| `deed du` | 100 namespaces of 3,000 parts | 1.8 s | 11.6 s with 1,000 namespaces |
+| A scrape of `/metrics` | The same | 21 ms | 50 ms |
+| `deed status` | 3 nodes | 0.8 s | 1.0 s |
+| `deed rotate-secret` | 3 nodes under load | 1.5 to 1.8 s | 1.7 to 2.1 s |
+| A reload | 100 tokens | 3 ms | 6 ms |
+
+These are from `bench/operations/measure_commands.py du:100:3000 du:1000:3000 rotate:3:3 rotate:30:3 reload:100 reload:1000`, one run
+on the emulator's `s3` model. All processes shared a 32-core AMD EPYC machine with other work, at a load average of 100 to 170.
+
+With three rotations of the peer secret in 20 s at 400 parts/s, the slowest publish took 0.3 s on 3 nodes and 2.1 s on 30, and none was unresolved.
+
+## Latency during rolling restarts
+
+`bench/operations/measure_operations.py none SIGTERM SIGKILL` measures the publish latencies of 8 nodes at
+1,067 parts/s on the emulator's `s3` model, while each node restarts once, 2.3 s apart, with no load balancer.
+All processes shared a 32-core AMD EPYC machine with other work, at a load average of 31 to 40. No run left an
+operation unresolved.
+
+| Restart | Runs | p99 | Maximum |
+|---|---|---|---|
+| None | 3 | 188 to 191 ms | 0.3 s |
+| SIGTERM | 5 | 285 to 372 ms | 0.8 to 1.1 s |
+| SIGKILL | 3 | 934 to 1,182 ms | 1.4 to 2.7 s |

@@ -97,3 +97,9 @@ alternated; the first two are from the earlier measurement, so other changes lie
 
 The limit recovers most of the loss. By the medians, the throughput is still 9% below 0.2.0's, the parts per CPU-second 15% below,
 and p99 1.5 times as high. Most of that p99 is there without repeats too, and its cause is not known.
+
+## Stored bytes
+
+One simulated node's share
+of the reference workload, with no retention, stores 1.9 times its live bytes after three minutes, and 1.2 times without repeats
+(`build/release/bin/gc_test --gtest_filter='ChurnTest.Stays*'`).
