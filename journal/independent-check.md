@@ -175,7 +175,7 @@ The checker now compares only the sequences of parts that this release has bound
 | 1 | A node with a disk cache aborted on a part with 16 or more files. It parsed the compact file list as a plain one. | The first run with both | Fixed in `35097635` |
 | 2 | The documented undo of a prefix's drop after a rename bound parts beside their merged form. | A script | Fixed in `28190c97` |
 | 3 | After a put with the greatest permitted sequence, backups of the pool and restores of the table failed. The sixth exchange stayed `unresolved`. | A script | Fixed in `f439c4a6` |
-| 4 | A backup [lists a renamed table](bugs/backup_lists_renamed_table.md) that had no properties. | A script | Open |
+| 4 | A backup [lists a renamed table](bugs/backup_lists_renamed_table.md) that had no properties. | A script | Fixed, after this check |
 | 5 | A view or a drop of a table without properties could not be restored after two changes of them, such as two exchanges. | `--exchange-weight` | Fixed in `97aa181e` |
 
 In two overloaded runs, an undo got 410 after the run's undo period of 40 s had passed. That is permitted, but those runs kept no record of why the drop and its undo took so long.

@@ -103,10 +103,28 @@ class NamespacePlanner {
     while (next_index_ < stored_parts_.size()) {
       PlanUnmatchedPart(stored_parts_[next_index_++]);
     }
+    DEED_CO_ASSIGN_OR_RETURN(plan_.changes_deletion, co_await ChangesDeletion(source, destination));
     co_return std::move(plan_);
   }
 
  private:
+  // A deleted namespace has no properties either, so their comparison cannot show a deletion.
+  Task<Result<bool>> ChangesDeletion(const NodeClient& source,
+                                     const NodeClient& destination) const {
+    const std::string& name = view_.namespace_name;
+    if (plan_.properties || plan_.stored_properties || plan_.has_import_markers ||
+        !plan_.kept_parts.empty()) {
+      co_return false;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_stored_as_deleted,
+                             co_await destination.ReadIsDeleted(name, /*revision=*/""));
+    // A repair of the source may have discarded the deletion.
+    if (is_stored_as_deleted || !plan_.added_parts.empty()) {
+      co_return is_stored_as_deleted && !plan_.added_parts.empty();
+    }
+    co_return co_await source.ReadIsDeleted(name, view_.revision);
+  }
+
   // The markers of a namespace change only together with its parts. Otherwise an import into the
   // recovered pool would skip parts that it lacks, or bring back merged ones.
   bool IsSelected(const std::string& name) const {

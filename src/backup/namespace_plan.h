@@ -55,7 +55,7 @@ struct NamespacePlan {
   bool has_changes() const {
     return !added_parts.empty() || !removed_parts.empty() || changes_properties();
   }
-  bool changes_properties() const { return properties != stored_properties; }
+  bool changes_properties() const { return properties != stored_properties || changes_deletion; }
 
   std::string namespace_name;
   // The namespace is one of kMarkerNamespaces. Only the names of its parts have a meaning, so they
@@ -70,6 +70,8 @@ struct NamespacePlan {
   Sha256Digest stored_digest = {};  // Of the names and versions in the destination.
   std::optional<NamespaceProperties> properties = {};  // Of the view.
   std::optional<NamespaceProperties> stored_properties = {};
+  // Neither side has properties, and the destination must be deleted or created again.
+  bool changes_deletion = false;
 };
 
 std::string ComputeVersionDigest(const std::string& namespace_name, const PartInfo& info);

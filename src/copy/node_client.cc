@@ -207,6 +207,19 @@ Task<Result<std::optional<VersionedProperties>>> NodeClient::FindProperties(
   co_return std::optional(*std::move(properties));
 }
 
+Task<Result<bool>> NodeClient::ReadIsDeleted(std::string namespace_name,
+                                             std::string revision) const {
+  const auto read = [core = core_, namespace_name, revision, timeout = timeout_] {
+    NodeComponents& node = core->components();
+    const TimePoint deadline = node.runtime.GetTime() + timeout;
+    return revision.empty() ? node.sharded_reader.ReadProperties(namespace_name, deadline)
+                            : node.revisions.FindProperties(namespace_name, revision, deadline);
+  };
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
+                           co_await RunWithRetries([&] { return link_.Run(read); }));
+  co_return properties.is_deleted();
+}
+
 Task<Result<std::string>> NodeClient::ReadFileOrEmpty(std::string namespace_name, std::string name,
                                                       std::string path) const {
   DEED_CO_ASSIGN_OR_RETURN(const std::optional<Part> part,

@@ -78,6 +78,8 @@ class NodeClient {
   Task<Result<std::optional<Part>>> FindPart(std::string namespace_name, std::string name) const;
   // Returns nullopt if the namespace has none.
   Task<Result<std::optional<VersionedProperties>>> FindProperties(std::string namespace_name) const;
+  // An empty `revision` selects the current state. Any other must be that of an open view.
+  Task<Result<bool>> ReadIsDeleted(std::string namespace_name, std::string revision) const;
   // Returns no bytes if the name is absent.
   Task<Result<std::string>> ReadFileOrEmpty(std::string namespace_name, std::string name,
                                             std::string path) const;
