@@ -103,6 +103,10 @@ Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, T
       GetNamespacesWithNewProperties(operation).contains(name)) {
     return Need::kIntents;
   }
+  // A repair requires a marker in order to make the try remove it; see UnhideNamespaces.
+  if (name == kDeletionNamespace && !GetNamespacesWithNewProperties(operation).empty()) {
+    return Need::kIntents;
+  }
   const bool is_across_namespaces = UsesSeveralNamespaces(operation);
   NamespaceFence& fence = shard->gate().fence();
   bool is_blocked = shard->gate().IsPaused(now) || (is_across_namespaces && fence.IsActive(now));
