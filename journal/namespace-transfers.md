@@ -40,7 +40,7 @@ The bytes are all uploads during the call. They depend on how many parts were re
 | 600,000, right after a flush | 759 ms | 333 ms | 289 ms | 29 to 42 KB |
 
 The first rename also binds the new namespace and `.deed-deleted`. An earlier run with 5,000 parts took 913 and 489 ms.
-In 32 of 76 seeds of `deed-sim --transfers`, which transfers every second or so, a check failed by S155.
+In 32 of 76 seeds of `deed-sim --transfers`, which transfers every second or so, a check failed by S155. It now [repeats its trace](bugs/fsck_fails_at_large_transfer.md).
 
 ## A limit that a table could pass
 

@@ -8,6 +8,7 @@
 #include "fsck/fsck_blobs.h"
 #include "fsck/fsck_data.h"
 #include "fsck/fsck_pass.h"
+#include "fsck/traced_transfers.h"
 #include "gc/control.h"
 
 namespace deed {
@@ -16,7 +17,8 @@ namespace {
 using Checkpoint = pb::FsckCheckpoint;
 
 // A try is repeated if it fails after a round has committed and its pin is lost. That takes a pause
-// of this process, a `deed gc resume`, or credentials that cannot write a pin.
+// of this process, a `deed gc resume`, or credentials that cannot write a pin. A try that has
+// traced only one side of a transfer is repeated too (S155).
 constexpr int kMaxTryCount = 5;
 
 // Returns a state without an index if the survey has reported the stored one.
@@ -147,8 +149,12 @@ Task<Result<std::vector<std::string>>> CheckUnderLease(FsckContext& context, Fsc
     DEED_CO_ASSIGN_OR_RETURN(
         const std::unique_ptr<FsckPass> pass,
         co_await StartPass(context, lease, std::exchange(checkpoint, std::nullopt), mode));
-    DEED_CO_ASSIGN_OR_RETURN(const bool is_valid, co_await RunPass(context, lease, *pass));
-    if (!is_valid) {
+    const Result<bool> is_valid = co_await RunPass(context, lease, *pass);
+    if (is_valid.status().GetDetail<DividedTransfer>() == nullptr ||
+        try_count + 1 == kMaxTryCount) {
+      DEED_CO_RETURN_IF_ERROR(is_valid.status());
+    }
+    if (!is_valid.ok() || !*is_valid) {
       context.pool.runtime.Count<"fsck.repeated_tries">();
       ++try_count;
     } else if (mode == Checkpoint::REPLACE) {

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "format/shard_name.h"
+#include "fsck/traced_transfers.h"
 #include "gc/index_correction.h"
 
 namespace deed {
@@ -43,7 +44,8 @@ Task<Status> FsckPass::Run() {
   const Status status = co_await (is_replacement ? Replace() : Check());
   checkpoints.CancelAll();
   has_used_checkpoint_ = lease_.has_checkpoint();
-  if (IsTransient(status.code()) && lease_.has_checkpoint()) {
+  if (IsTransient(status.code()) && status.GetDetail<DividedTransfer>() == nullptr &&
+      lease_.has_checkpoint()) {
     co_return status;
   }
   // A new index ends all pins, and so every run that has taken this one's.
