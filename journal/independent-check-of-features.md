@@ -45,7 +45,7 @@ None of these runs found a violation. Every finding came from a short scenario.
 | 11 | A snapshot of 80,000 parts took a node with a limit of 256 MiB to 674 MiB. | 6b38e988 | Open: `snapshot_exceeds_memory_limit` |
 | 12 | The properties of 1,500 tables took that node to 351 MiB. | 6b38e988 | Open: `properties_exceed_memory_limit` |
 | 13 | That node answered 413 to the first page of a table's audit log. | 6b38e988 | Fixed |
-| 14 | That node commits a part of 100,000 files, and answers 413 to its reads. | 6b38e988 | Open: `small_node_accepts_part_that_it_cannot_read` |
+| 14 | That node commits a part of 100,000 files, and answers 413 to its reads. | 6b38e988 | Fixed for uploads, after this check |
 
 Each fix was confirmed by its scenario on 6656b2f6, and that of 13 on 7df63d93. The other independent check found 8 and 9 first.
 The open ones are scripts in `tests/reproductions`.

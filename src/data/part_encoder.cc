@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "data/resolved_size.h"
 #include "deed/limits.h"
 
 namespace deed {
@@ -24,7 +25,22 @@ Status PartEncoder::CheckNewFile(std::string_view path) const {
     return MakeError(StatusCode::kTooLarge, "the part exceeds the limit of {} files",
                      kMaxFilesPerPart);
   }
-  return {};
+  return CheckResolvedSize(path);
+}
+
+Status PartEncoder::CheckResolvedSize(std::string_view new_path) const {
+  const uint64_t size_bytes =
+      EstimateResolvedBytes({.name_bytes = kMaxPartNameBytes,
+                             .file_count = paths_.size() + (new_path.empty() ? 0 : 1),
+                             .path_bytes = path_bytes_ + new_path.size(),
+                             .extent_and_span_count = extent_count_ + object_count_});
+  if (size_bytes <= options_.max_resolved_bytes) {
+    return {};
+  }
+  return MakeError(StatusCode::kTooLarge,
+                   "after {} files, a resolve of the part needs more than the {} bytes that the "
+                   "node's memory limit permits; raise memory-limit, or divide the part",
+                   paths_.size(), options_.max_resolved_bytes);
 }
 
 Status PartEncoder::BeginFile(std::string_view path) {
@@ -33,6 +49,7 @@ Status PartEncoder::BeginFile(std::string_view path) {
   open_file_ = files_.add_files();
   open_file_->set_path(path.data(), path.size());
   paths_.insert(open_file_->path());
+  path_bytes_ += path.size();
   return {};
 }
 
@@ -43,6 +60,7 @@ Result<OpenFileId> PartEncoder::OpenFile(std::string_view path) {
   auto file = std::make_unique<pb::File>();
   file->set_path(path.data(), path.size());
   paths_.insert(file->path());
+  path_bytes_ += path.size();
   opened_files_.push_back({file.get(), std::move(file)});
   return static_cast<OpenFileId>(opened_files_.size() - 1);
 }
@@ -166,7 +184,7 @@ Status PartEncoder::EndExtent(bool is_packed) {
   if (pack_.stored_size >= (is_packed ? options_.pack_bytes : options_.pack_bytes / 4)) {
     EndPack();
   }
-  return {};
+  return CheckResolvedSize(/*new_path=*/{});
 }
 
 void PartEncoder::EndPack() {

@@ -30,6 +30,8 @@ struct EncoderOptions {
   // A pack ends with the file that takes it to this size. From a quarter of this size, it also ends
   // with any chunk. Only the files decide where a pack ends, so equal parts have equal packs.
   uint64_t pack_bytes = uint64_t{4} << 20;
+  // A part fails with kTooLarge once its EstimateResolvedBytes exceeds this.
+  uint64_t max_resolved_bytes = UINT64_MAX;
 };
 
 struct InlinePart {
@@ -97,6 +99,8 @@ class PartEncoder {
   };
 
   Status CheckPathIsUnused(std::string_view path) const;
+  // `new_path` is that of a further file, or empty.
+  Status CheckResolvedSize(std::string_view new_path) const;
   Status EndFile();
   Status EndExtent(bool is_packed);
   void EndPack();
@@ -112,6 +116,7 @@ class PartEncoder {
   UnhashedObject pack_;  // Its index is valid while it has extents.
   uint32_t object_count_ = 0;
   uint64_t extent_count_ = 0;
+  uint64_t path_bytes_ = 0;
   uint64_t part_size_ = 0;
 };
 

@@ -59,6 +59,11 @@ uint64_t MemoryBudget::GetReservedBytes() const {
   return SumReservedBytes();
 }
 
+uint64_t MemoryBudget::GetMaxReservationBytes(MemoryClass memory_class) const {
+  const uint64_t class_bytes = classes_.at(std::to_underlying(memory_class)).max_class_bytes;
+  return class_bytes + std::min(max_overdraft_bytes_, UINT64_MAX - class_bytes);
+}
+
 Task<> MemoryBudget::WaitForShortage() {
   while (!has_shortage_.exchange(false)) {
     co_await shortage_reported_.Wait();
@@ -214,12 +219,12 @@ Task<Status> MemoryReservation::Resize(Runtime& runtime, MemoryClass memory_clas
   }
   const Share share = ClassifyShare(memory_class, size);
   MemoryBudget& budget = *account_->budget;
-  const uint64_t class_limit_bytes = budget.GetState(share.memory_class).max_class_bytes;
-  if (size > class_limit_bytes && size - class_limit_bytes > budget.max_overdraft_bytes_) {
+  if (const uint64_t max_bytes = budget.GetMaxReservationBytes(share.memory_class);
+      size > max_bytes) {
     co_return MakeError(
         StatusCode::kTooLarge,
         "the request needs {} bytes of memory, and the node's memory limit permits {}", size,
-        class_limit_bytes + budget.max_overdraft_bytes_);
+        max_bytes);
   }
   runtime.Count<"memory.waits">();
   if (!co_await budget.WaitAndReplace(share_, share, runtime, deadline)) {

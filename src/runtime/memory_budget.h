@@ -51,6 +51,8 @@ class MemoryBudget : public std::enable_shared_from_this<MemoryBudget> {
 
   uint64_t limit_bytes() const { return limit_bytes_; }
   uint64_t GetReservedBytes() const;
+  // Returns the limit of the class plus the overdraft.
+  uint64_t GetMaxReservationBytes(MemoryClass memory_class) const;
 
   // Returns once a request has been refused or has waited too long, since the previous call.
   Task<> WaitForShortage();

@@ -53,6 +53,13 @@ Task<Status> AppendRange(const pb::File& file, uint64_t offset, std::string_view
   co_return co_await writer.Append(bytes, timeout);
 }
 
+// A node accepts no part that it could not resolve. The reply to a resolve shares the overdraft
+// with the manifest, and has less than half of its size.
+EncoderOptions LimitToBudget(EncoderOptions options, const MemoryBudget& budget) {
+  options.max_resolved_bytes = budget.GetMaxReservationBytes(MemoryClass::kManifest) / 3 * 2;
+  return options;
+}
+
 }  // namespace
 
 NodeService::NodeService(PoolAccess& pool, NodeCore& core, ExtentReader& reader,
@@ -67,7 +74,8 @@ NodeService::NodeService(PoolAccess& pool, NodeCore& core, ExtentReader& reader,
           std::make_shared<MemoryBudget>(options.buffer_limit_bytes, handle,
                                          options.cache.limit_bytes, options.max_overdraft_bytes))),
       uploader_(pool, core.GetReferenceSource()),
-      staging_area_(std::make_shared<StagingArea>(handle, uploader_, options.encoder, account_)),
+      staging_area_(std::make_shared<StagingArea>(
+          handle, uploader_, LimitToBudget(options.encoder, *account_->budget), account_)),
       parts_(options.part_cache_bytes) {
   if (options.cache.limit_bytes > 0 && options.cache.max_age > Duration::zero()) {
     blocks_ = std::make_shared<BlockCache>(options.cache, account_->budget);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "data/part_locations.h"
+#include "data/resolved_size.h"
 
 namespace deed {
 namespace {
@@ -11,22 +12,18 @@ namespace {
 // Up to this size, the connection limit is the bound, and a request never waits.
 constexpr uint64_t kMaxUnreservedBytes = uint64_t{64} << 10;
 
-// An upper estimate, with the allocations. Each path is stored twice.
 uint64_t EstimateSizeBytes(const Part& part) {
-  constexpr uint64_t kBytesPerPart = 1024;
-  constexpr uint64_t kBytesPerFile = 200;
-  constexpr uint64_t kBytesPerExtentOrSpan = 200;
-  uint64_t size = kBytesPerPart + 2 * part.info.name.size();
+  ManifestCounts counts{.name_bytes = part.info.name.size(), .file_count = part.files.size()};
   for (const FileInfo& file : part.files) {
-    size += kBytesPerFile + 2 * file.path.size();
+    counts.path_bytes += file.path.size();
   }
   if (part.locations != nullptr) {
-    size += kBytesPerExtentOrSpan * part.locations->spans.size();
+    counts.extent_and_span_count = part.locations->spans.size();
     for (const pb::File& file : part.locations->files.files()) {
-      size += kBytesPerExtentOrSpan * file.extents_size();
+      counts.extent_and_span_count += file.extents_size();
     }
   }
-  return size;
+  return EstimateResolvedBytes(counts);
 }
 
 }  // namespace
