@@ -42,7 +42,7 @@ None of these runs found a violation. Every finding came from a short scenario.
 | 8 | The manual's command to undo a drop after a rename bound merged parts again. | f439c4a6 | Fixed |
 | 9 | An open view of a table without properties could not be restored after the table was renamed away and back. | f439c4a6 | Fixed |
 | 10 | Followers made 4 of 20 recoveries fail, twice with the advice to remove a stored transaction. | f439c4a6 | Fixed: 0 of 20 |
-| 11 | A snapshot of 80,000 parts took a node with a limit of 256 MiB to 674 MiB. | 6b38e988 | Open: `snapshot_exceeds_memory_limit` |
+| 11 | A snapshot of 80,000 parts took a node with a limit of 256 MiB to 674 MiB. | 6b38e988 | Fixed for a single snapshot, after this check |
 | 12 | The properties of 1,500 tables took that node to 351 MiB. | 6b38e988 | Open: `properties_exceed_memory_limit` |
 | 13 | That node answered 413 to the first page of a table's audit log. | 6b38e988 | Fixed |
 | 14 | That node commits a part of 100,000 files, and answers 413 to its reads. | 6b38e988 | Fixed for uploads, after this check |

@@ -224,8 +224,9 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | Seven existing load targets become limits | Stricter | Their scenarios have the same options. |
 | Seven scripts are no longer expected to fail, and five new ones are | No check is lost, except as stated above | `known_bugs.toml` names the five. |
 
-## Wide parts on a small node
+## Wide parts and snapshots on a small node
 
 | Change | Strictness | Reason |
 |---|---|---|
 | `small_node_accepts_part_that_it_cannot_read.py` continues after a 413 | Stricter | It publishes the largest accepted part, and must resolve and read it. |
+| `snapshot_exceeds_memory_limit.py` starts with a split table | Stricter | That must accept a small snapshot and refuse a large one. The earlier workload and limit follow unchanged. |

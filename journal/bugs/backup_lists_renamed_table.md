@@ -1,6 +1,6 @@
 # A backup kept the old name of a renamed table
 
-**Found by** the model-run history check, on commit 9c291e59.
+**Found by** the [independent check](../independent-check.md#the-new-features-of-050), before the release.
 
 **How it showed.** After the rename or the deletion of a table without properties, the recovered pool listed the old name as an empty namespace, and accepted late inserts into it.
 

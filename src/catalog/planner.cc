@@ -105,6 +105,11 @@ class Planner {
     if (operation_.mutations().empty()) {
       return Refusal{pb::Receipt::ABORTED, "the operation was aborted"};
     }
+    if (input_.exceeds_memory_limit) {
+      return Refusal{pb::Receipt::INVALID_MANIFEST,
+                     "the snapshot needs more memory than the memory-limit of its leader permits; "
+                     "raise that limit, or copy the parts with a restore"};
+    }
     const auto is_lost = [](const pb::Mutation& mutation) {
       return mutation.has_upload() && !mutation.has_content();
     };
@@ -482,6 +487,9 @@ void RequestVisibleBlocks(const PartTable& table, BlockSet& blocks) {
 // Planning stops at the first refusal, which a missing block can cause. This requests the blocks of
 // all names, so that one round of reads has them.
 void RequestUsedBlocks(const pb::Operation& operation, const PlannerInput& input) {
+  if (input.exceeds_memory_limit) {
+    return;
+  }
   for (const pb::Mutation& mutation : operation.mutations()) {
     if (mutation.type() == pb::Mutation::SNAPSHOT &&
         input.namespaces.contains(mutation.source_namespace())) {

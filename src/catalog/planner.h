@@ -25,6 +25,8 @@ struct PlannerInput {
   // The sources of the snapshots in `copied_parts` that were never written, or are deleted.
   std::set<std::string> absent_sources;
   bool exceeds_index_limit = false;  // The offset of a transfer would be too large (S153).
+  // The snapshots need too much memory. `namespaces` then has only the home.
+  bool exceeds_memory_limit = false;
   uint64_t time_ms = 0;
   int max_parts_per_change = 0;
   std::optional<uint64_t> prior_index = {};  // For the receipt.

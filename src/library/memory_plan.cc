@@ -69,6 +69,7 @@ void MemoryPlan::ApplyToTuning(NodeTuning& tuning) const {
              tuning.admission.max_leader_queue_bytes, tuning.feed.max_buffer_bytes,
              tuning.feed.max_tap_part_count, tuning.collector.index.cache_bytes,
              tuning.repack.tracked_manifest_bytes, tuning.feed.max_event_bytes);
+  tuning.leader.max_snapshot_memory_bytes = max_snapshot_memory_bytes;
   tuning.feed.batch_segment_count =
       static_cast<uint32_t>(ScaleDown(tuning.feed.batch_segment_count));
 }
@@ -114,6 +115,7 @@ Result<MemoryPlan> PlanMemory(const MemorySettings& settings,
   if (settings.memory_limit_bytes ||
       available_bytes.value_or(UINT64_MAX) <= kDefaultMemoryLimitBytes) {
     plan.max_overdraft_bytes = get_scaled(kDefaultOverdraftBytes);
+    plan.max_snapshot_memory_bytes = (limit_bytes - kFixedMemoryBytes) / 4 * 3;
   }
   return plan;
 }

@@ -2,7 +2,7 @@
 """LIM1: a part may have 100,000 files.
 
 A node with the minimum memory-limit commits a part of 50,000 files, and a clone that adds as many.
-It must either refuse the clone or read its files, and must answer a batch resolve of the first part.
+It must either refuse the clone or read its files, and answer a batch resolve of the first part.
 With --control, the node has the default limit.
 """
 

@@ -8,6 +8,7 @@
 #include "catalog/internal_parts.h"
 #include "catalog/queries.h"
 #include "catalog/shard_control.h"
+#include "catalog/shard_map.h"
 #include "catalog/version.h"
 #include "format/shard_name.h"
 #include "log/segment_copy.h"
@@ -154,6 +155,43 @@ Task<Result<NamespaceReader::AllParts>> NamespaceReader::ReadAllParts(std::strin
     return std::move(copies);
   });
   co_return AllParts{.parts = *std::move(parts), .exists = exists};
+}
+
+Task<Status> NamespaceReader::ScanRecentParts(std::string namespace_name,
+                                              CatalogReader::BatchVisitor visit,
+                                              TimePoint deadline) {
+  std::vector<PartTable> tables;
+  pb::ShardMap map;
+  const auto load_shard = [&](ShardId id) -> Task<Status> {
+    const ShardLeaderPointer shard = own_log_.Find(id);
+    const std::shared_ptr<ReplicaLoader> loader = shard == nullptr ? GetLoader(id) : nullptr;
+    if (loader != nullptr) {
+      DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
+    }
+    const NamespaceState& state = loader != nullptr ? loader->state() : shard->state();
+    if (const ShardControl control(id.namespace_name(), state);
+        GetCurrentGeneration(control.map()) > GetCurrentGeneration(map)) {
+      map = control.map();
+    }
+    tables.push_back(state.part_table());
+    co_return Status();
+  };
+  // The shards of each generation know their successors.
+  for (bool is_current = false; !is_current;) {
+    tables.clear();
+    const uint32_t generation = GetCurrentGeneration(map);
+    const auto numbers = GetShardNumbers(map, generation);
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunInParallel(runtime_, numbers.size(), numbers.size(), [&](size_t index) {
+          return load_shard(ShardId(GetShardName(namespace_name, numbers[index])));
+        }));
+    is_current = GetCurrentGeneration(map) == generation;
+  }
+  for (PartTable& table : tables) {
+    const Status status = co_await catalog_reader_.ScanParts(std::move(table), {}, visit, deadline);
+    DEED_CO_RETURN_IF_ERROR(status.code() == StatusCode::kMissingObject ? Status() : status);
+  }
+  co_return Status();
 }
 
 Task<Result<pb::Reply>> NamespaceReader::ResolveWithinBudget(PeerRequest& request,

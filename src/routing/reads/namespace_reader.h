@@ -40,6 +40,11 @@ class NamespaceReader {
   };
   Task<Result<AllParts>> ReadAllParts(std::string namespace_name, TimePoint deadline);
 
+  // Visits the recent parts of all shards with bounded memory, until `visit` fails. They are not
+  // those of one instant, and lack the runs that were replaced meanwhile.
+  Task<Status> ScanRecentParts(std::string namespace_name, CatalogReader::BatchVisitor visit,
+                               TimePoint deadline);
+
   // Returns the parts of `namespace_name` that a segment removed, after `select` has converted each
   // or returned null. `select` runs on a worker thread. Fails with kExpired if the segment is gone.
   using RemovalSelector = std::function<PartPointer(const pb::Change&, const pb::Part&)>;

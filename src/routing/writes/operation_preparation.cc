@@ -34,6 +34,16 @@ bool HasSeveralSources(const pb::Operation& operation) {
   return sources.size() > 1;
 }
 
+bool IsSnapshot(const pb::Mutation& mutation) { return mutation.type() == pb::Mutation::SNAPSHOT; }
+
+// The source's block, the part, its copy and the record are in memory together. The factors are
+// measured; see journal/bugs/snapshot_exceeds_memory_limit.md.
+uint64_t EstimateSnapshotBytes(const SerializedPart& part) {
+  constexpr uint64_t kCopyCount = 4;
+  constexpr uint64_t kBytesPerPart = 400;
+  return kCopyCount * part.bytes().size() + kBytesPerPart;
+}
+
 bool IsGranted(const LockTable::Lock& lock) { return lock.state != LockTable::State::kQueued; }
 
 }  // namespace
@@ -46,6 +56,8 @@ Preparation::Preparation(SessionPointer session, const pb::Request& request)
   *input.blocks = BlockSet(&this->session->GetCatalogCache());
   input.home = GetNamespaceOfShard(request.namespace_name());
   input.max_parts_per_change = this->session->tuning().max_parts_per_change;
+  needs_snapshot_size = this->session->tuning().max_snapshot_memory_bytes != UINT64_MAX &&
+                        std::ranges::any_of(operation.mutations(), IsSnapshot);
 }
 
 Preparation::~Preparation() {
@@ -64,6 +76,13 @@ Preparation::Need Preparation::CollectNamespaces(TimePoint now) {
   input.namespaces.clear();
   if (!input.blocks->is_complete()) {
     return Need::kBlocks;
+  }
+  if (needs_snapshot_size) {
+    return Need::kSnapshotSize;
+  }
+  if (input.exceeds_memory_limit) {  // Like an abort, this refusal needs no lock.
+    AddView(input.home, session->Find(home_id));
+    return Need::kNothing;
   }
   Need need = MayDeleteNamespace(operation) ? Need::kIntents : Need::kNothing;
   for (auto name = locked_names.begin(); name != locked_names.end() && need == Need::kNothing;) {
@@ -158,6 +177,9 @@ Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::N
   if (need == Preparation::Need::kUnlock) {
     co_return co_await WaitForUnlock(std::move(preparation.blocking_shard), deadline);
   }
+  if (need == Preparation::Need::kSnapshotSize) {
+    co_return co_await MeasureSnapshots(preparation, deadline);
+  }
   ShardLeaderPointer home = preparation.session->Find(preparation.home_id);
   DEED_CO_RETURN_IF_ERROR(co_await SelectLockedSources(preparation, deadline));
   DEED_CO_RETURN_IF_ERROR(co_await ReadCopiedParts(preparation, deadline));
@@ -179,6 +201,29 @@ Task<Status> OperationPreparer::WaitForUnlock(ShardLeaderPointer shard, TimePoin
       ? Status()
       : MakeError(StatusCode::kUnavailable, "timeout while another transaction locks names in {}",
                   QuoteText(FormatShardName(shard->namespace_name())));
+}
+
+// The runs are compressed, so only a scan shows the size of their manifests.
+Task<Status> OperationPreparer::MeasureSnapshots(Preparation& preparation, TimePoint deadline) {
+  const uint64_t max_bytes = preparation.session->tuning().max_snapshot_memory_bytes;
+  uint64_t size_bytes = 0;
+  const auto add_parts = [&](std::vector<PartPointer> parts) -> Task<Status> {
+    for (const PartPointer& part : parts) {
+      size_bytes += EstimateSnapshotBytes(*part);
+    }
+    co_return size_bytes > max_bytes ? Status(StatusCode::kTooLarge, "the scan has ended")
+                                     : Status();
+  };
+  for (const pb::Mutation& mutation : preparation.operation.mutations()) {
+    if (IsSnapshot(mutation) && size_bytes <= max_bytes) {
+      const Status status =
+          co_await reader_.ScanRecentParts(mutation.source_namespace(), add_parts, deadline);
+      DEED_CO_RETURN_IF_ERROR(size_bytes > max_bytes ? Status() : status);
+    }
+  }
+  preparation.input.exceeds_memory_limit = size_bytes > max_bytes;
+  preparation.needs_snapshot_size = false;
+  co_return Status();
 }
 
 // A lock would create an absent namespace, so such a source counts as empty without one.

@@ -16,7 +16,7 @@ namespace deed {
 // leaders under an epoch pin, and the intents of the shards that it cannot change in that record.
 class Preparation {
  public:
-  enum class Need { kNothing, kBlocks, kUnlock, kCopiedParts, kIntents };
+  enum class Need { kNothing, kBlocks, kUnlock, kSnapshotSize, kCopiedParts, kIntents };
 
   Preparation(SessionPointer session, const pb::Request& request);
   Preparation(const Preparation&) = delete;
@@ -40,6 +40,7 @@ class Preparation {
   // The absent namespaces that only clones with `ignore_missing` read. They are not locked.
   std::vector<std::string> ignored_sources;
   PlannerInput input;
+  bool needs_snapshot_size = false;   // Until `input.exceeds_memory_limit` is known.
   ShardLeaderPointer blocking_shard;  // For kUnlock.
   std::unique_ptr<DistributedTransaction> transaction;
 
@@ -65,6 +66,7 @@ class OperationPreparer {
   Task<Status> WaitForUnlock(ShardLeaderPointer shard, TimePoint deadline);
 
  private:
+  Task<Status> MeasureSnapshots(Preparation& preparation, TimePoint deadline);
   Task<Status> SelectLockedSources(Preparation& preparation, TimePoint deadline);
   Task<Status> ConfirmAbsence(const std::vector<std::string>& namespace_names, TimePoint deadline);
   Task<Status> ReadCopiedParts(Preparation& preparation, TimePoint deadline);
