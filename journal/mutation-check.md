@@ -151,3 +151,16 @@ S35 gained partial reports after that run. At commit 70b02a9, seeds 5, 14 and 17
 The new `erasure_ignores_pending_entries` **survives 4,000 seeds**. The likely reason is that the simulator checks an erasure only after
 the faults and the clients have ended, when no shard or object moves. Four tests of `ErasureSummaryTest` fail with it, but no
 `ErasureTest`, which runs a cluster, does.
+
+`erasure_trusts_any_checksum` survives 400 seeds. At commit 8c574c29, `CoverageMapTest.FindsTheSparseObjectsAmongManyFilledOnesInTwoScans` and
+`CoverageMapTest.PassesOfBoundedSizeCoverEachObjectOnce` fail with it.
+
+### Fixes with directed tests
+
+Each of these tests of `TransferTest` fails without its fix.
+
+| Seed that found the bug | Fix | Test |
+|---|---|---|
+| 303 | dba497bd | `ACompactionWaitsForTheLastStepOfALargeResolution`. It starts the compaction through `RewriteShard`, and not through the timer. |
+| 158 | ea5b6f22 | `AnErasureWithoutAnOverrideKeepsTheRevisionsBeforeARename` |
+| 1951 | 8c574c29 | `AnErasureThatMissesTheSourceKeepsThePartsOfItsView`. The simulator has not been run with its mutant, `erasure_ends_inherited_view`. |

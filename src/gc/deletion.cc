@@ -1,6 +1,7 @@
 #include "gc/deletion.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -16,6 +17,9 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxStepSize = 8 * kMaxKeysPerDelete;
+// The lists of one delete request are read in at most this many round trips, however short they
+// are.
+constexpr size_t kMaxSequentialListCount = 32;
 // How late an actor may notice a pause, a stop or a rebuild.
 constexpr Duration kMaxStateAge = 1s;
 // With more refused keys than this, the cause is not in the keys, and the marker stays unfinished.
@@ -59,22 +63,18 @@ class MarkerDeleter {
     if (!std::exchange(has_verified_store_, true)) {
       DEED_CO_RETURN_IF_ERROR(co_await actor_.host.VerifyConditions(deadline_));
     }
-    std::vector<IndexEntry> pending_entries;  // Short lists share their requests.
+    std::vector<const pb::Run*> pending_runs;  // Short lists share their requests.
+    uint64_t entry_count = 0;
     for (const pb::GarbageList& list : marker.lists()) {
-      Result<std::vector<IndexEntry>> entries =
-          co_await actor_.cache.ReadEntries(list.run(), deadline_);
-      if (entries.code() == StatusCode::kCorrupt) {
-        DEED_CO_RETURN_IF_ERROR(co_await SkipList(marker, entries.status()));
-        continue;
-      }
-      DEED_CO_RETURN_IF_ERROR(entries.status());
-      std::ranges::move(*entries, std::back_inserter(pending_entries));
-      if (pending_entries.size() >= kMaxKeysPerDelete) {
-        DEED_CO_RETURN_IF_ERROR(co_await DeleteInSteps(pending_entries, marker.round(), root));
-        pending_entries.clear();
+      pending_runs.push_back(&list.run());
+      entry_count += list.run().entry_count();
+      if (entry_count >= kMaxKeysPerDelete) {
+        DEED_CO_RETURN_IF_ERROR(co_await DeleteLists(marker, pending_runs, root));
+        pending_runs.clear();
+        entry_count = 0;
       }
     }
-    DEED_CO_RETURN_IF_ERROR(co_await DeleteInSteps(pending_entries, marker.round(), root));
+    DEED_CO_RETURN_IF_ERROR(co_await DeleteLists(marker, pending_runs, root));
     std::ranges::move(std::exchange(refused_objects_, {}),
                       std::back_inserter(actor_.undeleted_objects));
     actor_.attempted_round = marker.round();
@@ -85,6 +85,26 @@ class MarkerDeleter {
   }
 
  private:
+  Task<Status> DeleteLists(const pb::Marker& marker, std::span<const pb::Run* const> runs,
+                           const IndexRootPointer& root) {
+    std::vector<std::vector<IndexEntry>> lists(runs.size());
+    const auto read_list = [&](size_t index) -> Task<Status> {
+      Result<std::vector<IndexEntry>> entries =
+          co_await actor_.cache.ReadEntries(*runs[index], deadline_);
+      if (entries.code() == StatusCode::kCorrupt) {
+        co_return co_await SkipList(marker, entries.status());
+      }
+      DEED_CO_ASSIGN_OR_RETURN(lists[index], std::move(entries));
+      co_return Status();
+    };
+    DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
+        actor_.pool.runtime, runs.size(), runs.size() / kMaxSequentialListCount + 1, read_list));
+    std::vector<IndexEntry> entries;
+    std::ranges::move(std::views::join(lists), std::back_inserter(entries));
+    lists.clear();
+    co_return co_await DeleteInSteps(entries, marker.round(), root);
+  }
+
   // The state is checked between two steps, so a throttled step takes only a few seconds.
   size_t GetStepSize() const {
     const std::optional<double> limit = actor_.pool.controller->deletes().GetLimit();

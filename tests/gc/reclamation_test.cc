@@ -38,6 +38,32 @@ TEST_F(ReclamationTest, BackgroundActorsDrainThePoolAfterADrop) {
   EXPECT_EQ(GetCounter("gc.claims"), 1);
 }
 
+TEST_F(ReclamationTest, ShortListsOfAMarkerAreReadConcurrently) {
+  tuning().index.max_run_entry_count = 2;
+  sim::SimNode& node = cluster_.StartNode("node");
+  for (int index = 0; index < 300; ++index) {
+    Publish(node, std::to_string(index), MakeBlobFiles(std::to_string(index)));
+  }
+  RunRounds(node, 3);
+  Commit(node, Drop{"table"});
+  for (int count = 0; count < 6; ++count) {
+    ASSERT_TRUE(TryRound(node, {.retention_override = 60min}).ok());
+  }
+  ASSERT_THAT(ListBlobs(), SizeIs(300));
+
+  size_t max_in_flight_count = 0;
+  node.store().SetInterceptor([&](const sim::StoreEvent& event) {
+    if (event.method == StoreMethod::kGet && event.key.starts_with("gc/0")) {
+      max_in_flight_count = std::max(max_in_flight_count, node.store().in_flight_count());
+    }
+    return Duration::zero();
+  });
+  ASSERT_TRUE(TryRound(node, {.max_round_count = 0}).ok());
+  node.store().SetInterceptor(nullptr);
+  EXPECT_THAT(ListBlobs(), IsEmpty());
+  EXPECT_GE(max_in_flight_count, 5);
+}
+
 TEST_F(ReclamationTest, IdlePoolCostsLittleAndDoesNotGrow) {
   options().collector = {};
   sim::SimNode& node = cluster_.StartNode("node");
