@@ -59,3 +59,8 @@ One machine cannot hold 300 nodes at this rate. So the standard fleet runs witho
 
 With the healthy fleet stable again, the next question is issue-sized: which stage delays the callers while a leader is killed, all nodes restart, and a zone is lost?
 Only the standard fleet has a split table with 300 callers, and a mesh of connections that a restart must rebuild.
+
+## Is the gain real, and does the pool's size matter?
+
+Single runs differ by more than the versions do, since other tenants' load changes by the minute. So both versions run three times, alternately, on the same machines.
+One further run has a pool of 900 million blobs, which no single machine holds.

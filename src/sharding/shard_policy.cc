@@ -61,7 +61,8 @@ std::optional<ShardPlan> ShardPolicy::AddSample(ShardLoad sample, LeaderUsage us
   const Duration interval = now - std::exchange(sample_time_, now);
   const double load = std::max(sample.served * shard_count_, sample.offered);
   // A burst within one interval ends before a split could help.
-  double sustained_load = std::min(load, std::exchange(previous_load_, load));
+  const double repeated_load = std::min(load, std::exchange(previous_load_, load));
+  double sustained_load = repeated_load;
   if (is_measured_) {
     mix_.AddSamples(std::move(requests));
     MeasureLeader(sample, usage, interval);
@@ -79,7 +80,11 @@ std::optional<ShardPlan> ShardPolicy::AddSample(ShardLoad sample, LeaderUsage us
   // The reports of a flood lag behind its load, and lack the merges that will follow. A full link
   // has also given this shard some of the bandwidth that its other traffic needs.
   const double margin = IsFlooded(sample) || bottleneck_ == Bottleneck::kLink ? kMaxLoadFactor : 1;
-  const double max_load = std::max({load, sustained_load, sample.recently_offered});
+  // One large merge, or the end of a stall, multiplies the sample of a small shard. Among many
+  // shards that happens all the time, and each further split stops the namespace for a second.
+  const double max_load =
+      std::max(is_measured_ && shard_count_ > 1 ? repeated_load : std::max(load, sustained_load),
+               sample.recently_offered);
   const uint32_t count = std::min(GetNeededCount(max_load, margin), max_shard_count);
   would_gain_ = WouldGain(count);
   // A full link shows only after a second or more, and bypassed payloads soon hide it again.

@@ -163,6 +163,15 @@ TEST_F(MeasuredPolicyTest, AStarvedLeaderGetsOnlyTheShardsThatThreadsNeed) {
   EXPECT_GT(RunPolicy(1min, split).value().shard_count, 100);
 }
 
+TEST_F(MeasuredPolicyTest, OneLargeSampleOfAShardCausesNoFurtherSplit) {
+  merge_key_count_ = 9;
+  SetShardLoad(300);
+  EXPECT_FALSE(RunPolicy(10s, {.shard_count = 32, .leader_capacity = 500}));
+  SetShardLoad(3000);
+  EXPECT_FALSE(ContinuePolicy(250ms));
+  EXPECT_TRUE(ContinuePolicy(1s));
+}
+
 TEST(RequestMixTest, AShardWithAFewBusyKeysGainsFromASplit) {
   RequestMix mix(/*sampled_shard_count=*/10);
   for (uint32_t index = 0; index < 100; ++index) {
