@@ -23,7 +23,8 @@ using ::testing::SizeIs;
 
 class IdClaimTest : public ::testing::Test {
  protected:
-  IdClaimTest() {
+  explicit IdClaimTest(Duration min_tenure = PlacementTuning().min_tenure) {
+    cluster_.default_config().tuning.placement.min_tenure = min_tenure;
     cluster_.default_config().options.max_shard_count = 3;
     cluster_.default_config().options.split_load = 50;
     for (const char* server_id : {"n0", "n1", "n2"}) {
@@ -103,6 +104,14 @@ class IdClaimTest : public ::testing::Test {
                   IsCommitted());
     }
     return (cluster_.scheduler().GetTime() - start_time) / kCount;
+  }
+
+  // The timeouts of the pings follow a gradual rise.
+  void PublishWithRisingLatency() {
+    for (const Duration latency : {50ms, 70ms, 120ms, 200ms, 300ms}) {
+      cluster_.network().SetOptions({.min_latency = latency, .max_latency = latency});
+      MeasurePublishes(/*has_plain_ids=*/true);
+    }
   }
 
   sim::Cluster cluster_{{.latency = kExpressLatency}};
@@ -398,12 +407,14 @@ TEST_F(IdClaimTest, ARetryDoesNotRepeatTheClaimsOfAFence) {
 
 TEST_F(IdClaimTest, ASlowNetworkEndsTheLeasesWithoutAFence) {
   Split("t");
-  const uint64_t move_count = cluster_.GetCounters()["node.moves"];
-  // The timeouts of the pings follow a gradual rise.
-  for (const Duration latency : {50ms, 70ms, 120ms, 200ms, 300ms}) {
-    cluster_.network().SetOptions({.min_latency = latency, .max_latency = latency});
-    MeasurePublishes(/*has_plain_ids=*/true);
+  // An id that is reserved while its shard moves needs a fence (S139). So the shards first move to
+  // their only writer, whose aligned ids need none.
+  for (const TimePoint end_time = cluster_.scheduler().GetTime() + 60s;
+       cluster_.scheduler().GetTime() < end_time;) {
+    MeasurePublishes(/*has_plain_ids=*/false);
   }
+  const uint64_t move_count = cluster_.GetCounters()["node.moves"];
+  PublishWithRisingLatency();
   const uint64_t early_claim_count = cluster_.GetCounters()["node.early_claims"];
   MeasurePublishes(/*has_plain_ids=*/true);
   EXPECT_EQ(cluster_.GetCounters()["node.early_claims"], early_claim_count);
@@ -412,9 +423,26 @@ TEST_F(IdClaimTest, ASlowNetworkEndsTheLeasesWithoutAFence) {
   cluster_.scheduler().RunFor(6s);
   MeasurePublishes(/*has_plain_ids=*/true);
   EXPECT_GT(cluster_.GetCounters()["node.early_claims"], early_claim_count);
-  // The one id that is reserved while its shard moves needs a fence (S139).
-  EXPECT_LE(cluster_.GetCounters()["node.id_fences"],
-            cluster_.GetCounters()["node.moves"] - move_count);
+  EXPECT_EQ(cluster_.GetCounters()["node.moves"], move_count);
+  EXPECT_EQ(cluster_.GetCounters()["node.id_fences"], 0);
+}
+
+class IdClaimWithoutMovesTest : public IdClaimTest {
+ protected:
+  IdClaimWithoutMovesTest() : IdClaimTest(/*min_tenure=*/60min) {}
+};
+
+// Some claims remain early with this placement; see journal/test-review-fleet-and-features.md.
+TEST_F(IdClaimWithoutMovesTest, ASlowNetworkCausesNoFence) {
+  Split("t");
+  const uint64_t move_count = cluster_.GetCounters()["node.moves"];
+  PublishWithRisingLatency();
+  MeasurePublishes(/*has_plain_ids=*/true);
+  cluster_.network().SetOptions({});
+  cluster_.scheduler().RunFor(6s);
+  MeasurePublishes(/*has_plain_ids=*/true);
+  EXPECT_EQ(cluster_.GetCounters()["node.moves"], move_count);
+  EXPECT_EQ(cluster_.GetCounters()["node.id_fences"], 0);
 }
 
 TEST_F(IdClaimTest, AHandoverCausesNoFence) {
