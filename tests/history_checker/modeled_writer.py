@@ -173,8 +173,13 @@ class ModeledWriter:
         )
         if not record["evidence"]:
             raise UnsettledError
-        # The versions of properties have empty names.
-        bound_parts = [part for part in outcome["parts"] or [] if part["name"]]
+        bound_parts = outcome["parts"] or []
+        if any(
+            mutation["type"] in ("rename_namespace", "exchange_namespaces")
+            for mutation in mutations
+        ):
+            # These also return the versions of properties, which have empty names.
+            bound_parts = [part for part in bound_parts if part["name"]]
         if actual != refusal or (
             not actual and [(part["namespace"], part["name"]) for part in bound_parts] != bound
         ):
