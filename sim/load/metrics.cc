@@ -141,6 +141,7 @@ class MetricBuilder {
   // Unlike `recovery_s`, it has enough calls for a comparison with a run without the fault.
   void AddRecoveredP99(double start_s) {
     metrics_["recovered_p99_ms"] = GetPublishP99({start_s, start_s + 4 * kWindowS});
+    metrics_["final_20_s_p99_ms"] = GetPublishP99({whole_.end_s - 4 * kWindowS, whole_.end_s});
   }
 
   void AddRecovery() {
