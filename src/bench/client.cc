@@ -186,7 +186,9 @@ Task<OperationResult> Client::Execute(Operation operation) {
     if (const NodeIndex previous = std::exchange(node, selected); previous != selected) {
       pending.staging_permit.reset();
       for (std::string& upload_id : std::exchange(pending.upload_ids, {})) {
-        pending.abandoned_uploads.emplace_back(previous, std::move(upload_id));
+        if (context_.manages_uploads) {
+          pending.abandoned_uploads.emplace_back(previous, std::move(upload_id));
+        }
       }
     }
     if (kind != TryKind::kSubmit || co_await StageUploads(pending)) {
@@ -216,7 +218,7 @@ Task<bool> Client::StageUploads(PendingOperation& pending) {
   if (IsPublish(operation) || operation.archives.empty()) {
     co_return true;
   }
-  if (!pending.staging_permit) {
+  if (context_.manages_uploads && !pending.staging_permit) {
     Semaphore& staged_uploads =
         staged_uploads_.try_emplace(operation.node, kMaxStagedUploadCount).first->second;
     std::optional<Semaphore::Permit> permit = co_await staged_uploads.Acquire(

@@ -43,6 +43,7 @@ struct ClientContext {
   Shard shard;
   double aligned_id_fraction = 0;
   std::string_view shard_key_delimiter = {};  // Of every table.
+  bool manages_uploads = true;                // See Workload::manages_uploads.
 };
 
 // Use it on the thread of its loop.

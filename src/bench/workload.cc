@@ -34,6 +34,7 @@ constexpr auto kFields = std::to_array<Field>({
     {"race_fraction", &Workload::race_fraction, 0, 1},
     {"read_back_fraction", &Workload::read_back_fraction, 0, 1},
     {"aligned_id_fraction", &Workload::aligned_id_fraction, 0, 1},
+    {"manages_uploads", &Workload::manages_uploads, 0, 1},
     {"guarded_insert_fraction", &Workload::guarded_insert_fraction, 0, 1},
     {"schema_changes_per_second", &Workload::schema_changes_per_second, 0, 1e6},
     {"merge_source_count", &Workload::merge_source_count, 0, 10'000},

@@ -2,8 +2,8 @@
 """REC1: the uploads that callers abandon in their failovers block a node after the faults.
 
 Four nodes get 2,000 parts a second, mostly in transactions with staged uploads, while they are
-killed and paused. `deed bench` deletes no upload when it retries on another node. The backlog does
-not drain within a minute, and an idle node then rejects each upload for up to an hour.
+killed and paused. The client does not bound its staged uploads, and deletes none when it retries on
+another node. The backlog must drain within a minute, and every node must then accept uploads.
 """
 
 import json
@@ -26,6 +26,7 @@ WORKLOAD = {
     "lifetime_s": 20,
     "listings_per_second": 5,
     "aligned_id_fraction": 0.7,
+    "manages_uploads": 0,
 }
 
 with tempfile.TemporaryDirectory() as directory:
