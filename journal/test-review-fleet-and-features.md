@@ -1,7 +1,7 @@
 # Review of the test changes for the fleet and the new features
 
 A model that wrote none of the changes has compared them with [the list of weakened tests](weakened-tests.md). It read them and ran nothing.
-The commit reviewed is **4d569109**, and later commits are not covered. The repairs below are proposals.
+The commit reviewed is **4d569109**, and later commits are not covered. [All four repairs](#repairs) have since been applied.
 
     git diff e7854792 4d569109 --diff-filter=MDR -- tests sim model bench src/history src/bench
 
@@ -15,6 +15,21 @@ It also read the intermediate commits of `scenarios.toml` and `id_claim_test.cc`
 | 2 | `ASlowNetworkEndsTheLeasesWithoutAFence` allows as many fences as moves | It was loosened twice. cddd4c75 allowed fences after the slow phase. 373019cc also allowed them during it, which is the subject of the test. Nothing ties a fence to a move, so each move excuses one fence of any cause. | As "weaker only for moves", which understates it | Keep the shards in place, assert that `node.moves` does not rise, and require 0 fences. |
 | 3 | The three scenarios of bursts and outages bound `recovered_p99_ms/control` | The old targets were not enforced, so the suite is stricter, but the targets are weaker. They covered every 5 s until the end of the run. The new one pools at most 20 s, and omits the last 30 s of both scenarios with limited links. After an outage, the enforced ratio is 2.5, and 1.25 is missed. | As "stricter", without these facts | Add the same ratio for the last 20 s of the run. |
 | 4 | `modeled_writer.py` ignores the parts of an outcome that have no name | Only a rename or an exchange of namespaces needs that, but a spurious entry now passes in any transaction. | No | Filter only if the transaction has such a mutation. |
+
+## Repairs
+
+No second model has reviewed these yet. Only the tests, the load simulator and `deed bench` changed.
+
+| | Repair | Result |
+|---|---|---|
+| 1 | The workload field `manages_uploads` turns off the bound and the deletions, and the script sets it to 0. Other fault runs keep the default. | The script [fails](bugs/abandoned_uploads_block_node.md), so it is an open bug again. |
+| 2 | The test first publishes with aligned ids for 60 s, so that the shards move to their only writer. It then permits no move and no fence. | It passes. |
+| 3 | The filter applies only to a transaction with `rename_namespace` or `exchange_namespaces`. | One run of 20 s on 3 nodes with `--exchange-weight 4` had no violation. |
+| 4 | All three scenarios require `final_20_s_p99_ms/control <= 1.25`. The control is shorter, and contributes its own last 20 s. | Seeds 1 to 5 meet it: 0.90 to 1.16 in `burst`, 0.82 to 0.99 in `burst_on_limited_links`, and 0.75 to 1.03 after the outage. |
+
+The first try of repair 2 set `min_tenure` to an hour, which leaves the shards where the split put them. It had no move and no fence, but it failed the assertion that the leases end:
+15 of 60 claims were still granted early at a network latency of 300 ms. The likely cause, from reading only, is that `ClaimWitness::IsSlow` expires after 5 s,
+and a leader that gets claims less often then renews its lease. That is not fixed. `ASlowNetworkCausesNoFence` keeps this placement, and asserts only that there is no move and no fence.
 
 ## Not weaker
 

@@ -194,13 +194,13 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | No test passes `allow_empty` to a restore, and the client's restore of an empty prefix must succeed | Follows the manual | That is the behavior of 0.4.0 again. The history checker sends these restores beside an older node too. |
 | `test_backup.py` and the backup scenario complete an update with `deed recover --keep-backup` instead of the manual's shell loop | Follows the manual | The loop is gone from the manual. The reproductions still run it. A refusal is now asserted instead of ignored. |
 | The backup scenario's parts have up to three files, and share some with other parts | Stricter | It reaches the reuse of files. Its last step is a whole recovery beside a run. |
-| `ASlowNetworkEndsTheLeasesWithoutAFence` allows one fence for each move | Weaker | Its shards move to their only writer after 20 s, and an id that is reserved during a move needs a fence. But each move excuses a fence of any cause, also while the network is slow. |
+| `ASlowNetworkEndsTheLeasesWithoutAFence` allows one fence for each move | Restored; not reviewed | Its shards now move to their only writer in a warm-up of 60 s, and it then permits no move and no fence. If they stay where the split put them, some claims remain early. See [the repairs](test-review-fleet-and-features.md#repairs). |
 | `PathMonitorTest` and `NetworkDelayTest` are now cases of `LinkMonitorTest`, and `SurgeDetectorTest` is deleted | Equal; deleted with its mechanism | A path is congested from half a base latency for 1 s, instead of from 20 ms for 5 s. See [cpu-shortage.md](cpu-shortage.md). |
 | `shutdown_s` of `idle_namespaces` and `recovery_s` of `limited_links_paused_shard_leader` are marked as missed again | As before 9b72c90b | That commit made them limits after three seeds. Unrelated commits then showed that they hold only in most seeds. |
 | `permitted_errors.py` also judges the code of an error | Stricter | A format version needs `unsupported_format`, an aligned id `invalid_argument`, and a missing object `corrupt`. The `store_error` of an outcome and the gateway's `InternalError` stand for the first and the last. |
 | `tables.pml` binds the marker of a deletion with its decision. Its mutant `MARKER_IS_DROPPED` becomes `MARKER_OUTLASTS_DELETION`, and `deletion_not_announced` has moved to the planner. | Stricter | A marker must now exist exactly while its namespace is deleted. No mutation can remove one. |
 | `rename_of_large_table_times_out.py` sends `rename_namespace` | Replaced | It follows the manual, with the same 600,000 parts and the same timeout. It no longer covers a snapshot of that size. |
-| `burst`, `burst_on_limited_links` and `store_outage_on_limited_links` compare their p99 after the fault with that of a run without it, instead of bounding `recovery_s` | Weaker targets, but they are limits, and the old ones were marked as missed | `recovery_s` compared each window of 1,000 calls with a baseline of 600, so it was infinite by chance, even without a fault. The new metric omits the last 30 s on limited links, and the limit after an outage is 2.5 times the control's p99. |
+| `burst`, `burst_on_limited_links` and `store_outage_on_limited_links` compare their p99 after the fault with that of a run without it, instead of bounding `recovery_s` | Weaker targets, but they are limits, and the old ones were marked as missed | `recovery_s` compared each window of 1,000 calls with a baseline of 600, so it was infinite by chance, even without a fault. The limit after an outage is 2.5 times the control's p99, and 1.25 is marked as missed. All three now also limit the p99 of their last 20 s to 1.25 times the control's, which is not reviewed. On limited links, the 10 s between the two periods have no limit. |
 | `BacklogLimitTest` is deleted | Deleted with its mechanism | `LargeBackgroundPacksTakeTurnsOnABusyLink` tests the replacement. |
 | `test_http_returns_one_entry_for_each_transaction` also expects `principal` and `commit_time_ms` | Stricter | The feed has these fields now. |
 | `test_rolling_restart_under_the_benchmark_fences_no_leader` turns off the log of slow requests | Equal | It still requires an empty log. A request of over a second was no failure before either. |
@@ -216,8 +216,8 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `claim_witness.pml` reserves no id after the lease is closed; the mutants `intent_times_out`, `reserved_version_reused`, `id_replaced_after_retry` and `own_claim_reported_as_abort` have new patterns | Equal | They follow the code. The model keeps its property and its four mutants. |
 | `views_starve_writes` must pass | Stricter | The bug is fixed. |
 | The history checker permits an expired feed, and the refusal of S145 for a state whose properties nothing retains, in a table that was renamed or exchanged. Its model skips the versions of properties in an outcome. | Not reviewed | Only `--exchange-weight`, which is new and off by default, reaches these cases. `docs/tables.md` permits both errors. |
-| `deed bench` stages at most 2,048 uploads for each node and generator thread, and deletes those that it abandons | Weaker | `abandoned_uploads_block_node.py` passed only with the bound, and then displaced no upload. See [the review](test-review-fleet-and-features.md), which has the repairs. |
-| `modeled_writer.py` ignores the parts of an outcome that have no name | Weaker | They are the versions of properties, but the filter also applies to transactions that change none. |
+| `deed bench` stages at most 2,048 uploads for each node and generator thread, and deletes those that it abandons | Restored for the reproduction; not reviewed | `abandoned_uploads_block_node.py` turns off both, fails, and is an expected failure again. Other fault runs keep the easier load. See [the repairs](test-review-fleet-and-features.md#repairs). |
+| `modeled_writer.py` ignores the parts of an outcome that have no name | Restored; not reviewed | It now does so only in a transaction that renames or exchanges namespaces, where they are the versions of properties. |
 | Half of the backup scenario's random starts are shared or following runs | Stricter | Sole runs keep their check. The others must have all that precedes the `earliest_instant` of their report. |
 | `sim/settings.cc` scales the flow constants in half of its tunings, instead of varying `max_transit_delay` | Replaced with its mechanism | That setting is gone. |
 | The mutants `edit_survives_split`, `edit_during_split` and `snapshot_of_unwritten_namespace` have new patterns | Equal | They follow the code. |

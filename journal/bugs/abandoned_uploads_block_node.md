@@ -23,6 +23,9 @@ That alone did not fix the reproduction, whose client had two more faults. One r
 | The pool keeps those connections apart from the idle ones | 35,561 | Requests wait for a connection in arrival order, so the backlog staged the uploads of all its transactions before it sent the first one. |
 | `deed bench` stages at most 2,048 uploads on a node | All | Nothing; no upload was displaced |
 
+**Still open.** The last row changed the workload, so the reproduction now sets `manages_uploads` to 0, which turns off the bound and the deletions. It then fails:
+39,382 of 80,057 parts committed and 40,514 operations were aborted, with no violation of safety. That is one run, at load averages of 30 to 42.
+
 **Rejected, by reasoning.** A shorter idle timeout would also end the uploads of a node that has room. Releasing an upload when its connection closes would break clients
 that use one connection for each request.
 
