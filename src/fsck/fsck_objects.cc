@@ -10,6 +10,7 @@
 #include "fsck/fsck_catalog.h"
 #include "fsck/fsck_listing.h"
 #include "fsck/fsck_receipts.h"
+#include "fsck/traced_transfers.h"
 #include "log/log_evidence.h"
 #include "log/segment_copy.h"
 #include "replica/replica_loader.h"
@@ -38,6 +39,35 @@ Task<Result<uint64_t>> ReadCopySize(FsckContext& context, ObjectId segment) {
                            co_await read(context.pool, segment, context.GetDeadline()));
   DEED_CO_ASSIGN_OR_RETURN(const Trailer trailer, DecodeTrailer(bytes));
   co_return bytes.size() - trailer.metadata_size - kTrailerBytes;
+}
+
+// A try may stage a part whose segment is still in flight, and cannot commit unless that segment
+// takes effect. So the missing segment of such a part is no damage before the decision.
+Task<Status> RemoveUndecidedSegmentSpans(FsckContext& context, const NamespaceState& state,
+                                         std::vector<pb::Part>& parts) {
+  const auto is_in_segment = [](const pb::Span& span) {
+    const std::optional<ObjectId> id = ObjectId::Decode(span.object_id());
+    return id && id->kind() == ObjectId::Kind::kSegment;
+  };
+  for (auto entry = state.parts().lower_bound(kIntentPrefix);
+       entry != state.parts().end() && entry->second->name().starts_with(kIntentPrefix); ++entry) {
+    pb::Intent intent;
+    ParseControlPart(*entry->second, intent);
+    const auto is_staged = [prefix = GetTryPartName(kStagedPrefix, intent.try_id())](
+                               const pb::Part& part) { return part.name().starts_with(prefix); };
+    if (std::ranges::none_of(parts, is_staged)) {
+      continue;
+    }
+    const Result<bool> is_decided = co_await ReadIsDecided(context, intent);
+    DEED_CO_RETURN_IF_ERROR(context.IsDamage(is_decided.status()) ? Status() : is_decided.status());
+    for (pb::Part& part : parts) {
+      if (is_decided.ok() && !*is_decided && is_staged(part)) {
+        auto& spans = *part.mutable_content()->mutable_spans();
+        spans.erase(std::remove_if(spans.begin(), spans.end(), is_in_segment), spans.end());
+      }
+    }
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -104,6 +134,7 @@ Task<Status> ObjectProblems::ReportNamespace(std::string namespace_name) {
   };
   DEED_CO_RETURN_IF_ERROR(
       co_await ScanShardParts(context_, loader, /*includes_dropped=*/false, add_parts));
+  DEED_CO_RETURN_IF_ERROR(co_await RemoveUndecidedSegmentSpans(context_, loader.state(), parts));
   std::vector<pb::Span> copies;
   for (const CatalogRunPointer& run : ListReferencedRuns(loader.state())) {
     copies.insert(copies.end(), run->copies().begin(), run->copies().end());

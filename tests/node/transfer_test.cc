@@ -3,9 +3,11 @@
 
 #include "catalog/version.h"
 #include "deed/limits.h"
+#include "fsck/fsck.h"
 #include "leader/catalog_maintainer.h"
 #include "node/node_components.h"
 #include "repack/shard_scan.h"
+#include "runtime/combinators.h"
 #include "service/restore.h"
 #include "tests/node/cluster_fixture.h"
 
@@ -283,6 +285,33 @@ TEST_F(TransferTest, ACompactionWaitsForTheLastStepOfALargeResolution) {
   cluster_.scheduler().RunFor(10s);
   EXPECT_EQ(ListInfos("a").size(), 21);
   EXPECT_EQ(ListInfos("b").size(), 1001);
+}
+
+TEST_F(TransferTest, FsckAcceptsAStagedPartWhoseSegmentWasNeverWritten) {
+  cluster_.default_config().tuning.placement.min_tenure = 60min;
+  StartNodes();
+  ASSERT_THAT(Publish(GetNode(), "a", "first"), IsCommitted());
+  ASSERT_THAT(Publish(*nodes_[1], "b", "first"), IsCommitted());
+  ShardLeaderPointer target = nodes_[1]->core().components().own_log.Find(ShardId("b"));
+  Transaction insert{{CreatePut(GetNode(), "a", "unwritten")}};
+  GetNode().store().SetInterceptor([](const sim::StoreEvent& event) -> Duration {
+    return event.method == StoreMethod::kPut && event.key.starts_with("logs/") ? 1min : 0min;
+  });
+  std::ignore = SpawnFuture(GetNode().tasks(), GetNode().core().Commit(std::move(insert)));
+  cluster_.scheduler().RunFor(5ms);
+  std::ignore =
+      SpawnFuture(GetNode().tasks(), GetNode().core().Commit({{ExchangeNamespaces{"a", "b"}}}));
+  cluster_.scheduler().RunFor(100ms);
+  ASSERT_TRUE(std::ranges::any_of(target->state().parts(), [](const auto& entry) {
+    return entry.second->name().ends_with("unwritten");
+  }));
+  target.reset();
+  cluster_.CrashNode(*nodes_[1]);
+  cluster_.CrashNode(GetNode());
+  const Result<FsckReport> report =
+      nodes_[2]->Run(CheckPool(nodes_[2]->pool(), PoolSettings().member_shard_count, {}, 30s));
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_EQ(report->problem_count, 0);
 }
 
 TEST_F(TransferTest, ADropIsUndoneAfterTheRenameOfItsTable) {
