@@ -22,7 +22,7 @@ range, the resolve and then the data.
 
 ## Measurements
 
-[performance.md](../docs/performance.md#reads) has the current figures. All runs had a load average of 70 to 110 on 32 cores.
+[earlier-figures.md](earlier-figures.md#reads) has the current figures. All runs had a load average of 70 to 110 on 32 cores.
 
 | Change, for the query of 50,000 parts | Before | After |
 |---|---|---|

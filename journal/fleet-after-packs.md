@@ -64,3 +64,42 @@ Only the standard fleet has a split table with 300 callers, and a mesh of connec
 
 Single runs differ by more than the versions do, since other tenants' load changes by the minute. So both versions run three times, alternately, on the same machines.
 One further run has a pool of 900 million blobs, which no single machine holds.
+
+## Results
+
+Each group ran on its own set of 60 machines, and each line is one run of 20 to 40 s. *Stolen* is the median of the cores that other tenants took from a node machine.
+
+| Group | Nodes | Publish p50 / p99 | Shared table | Stolen | Note |
+|---|---|---|---|---|---|
+| 1 | `e7854792` without the shared table | 134 / 3,228 | | 1.4 | |
+| 1 | With `max-shards` 24, and 1 | 166 / 2,348; 173 / 16,343 | 253 / 1,963; 268 / 16,343 | 1.5; 1.3 | Neither split. The run with defaults did not start. |
+| 2 | 0.4.0 | 182 / 15,706 | 1,049 / 22,696 | 1.1 | |
+| 2 | `4b8a620f` without the bypass, and without any pack, both with `split-load` 1,500 | 145 / 25,830; 135 / 7,373 | 10,037 / 30,896; 296 / 12,618 | 1.1; 1.2 | |
+| 2 | Without the bypass, and the default split; without large packs and I/O threads | 152 / 9,645; 146 / 15,093 | 1,136 / 12,369; 324 / 6,478 | 1.3 | |
+| 3 | 0.4.0 | 139 / 2,619 | 296 / 3,900 | 1.2 | |
+| 3 | `7e1bcae8` | 113 / 549 | 207 / 810 | 0.6 | The shared table never split. |
+| 3 | Without batched wake-ups; with `split-load` 1,500 | 111 / 351; 116 / 2,190 | 142 / 455; 166 / 9,361 | 0.8; 0.7 | Three machines lost 4 cores in the latter. |
+| 4 | `7e1bcae8` with `split-load` 1,500, twice | 121 / 56,129; 132 / 10,444 | | 0.8; 0.6 | A starved node machine; starved store machines. The rolling restart collapsed, with 81,098 unresolved operations. |
+| 5 | `6656b2f6`, twice | 106 / 468; 103 / 293 | 125 / 1,070; 121 / 376 | 0.5; 0.6 | The restart had 145 / 3,823, and recovered. |
+| 6 | The three pairs and the seeded pool of [performance.md](../docs/performance.md#fleet) | | | 0.6 to 1.0 | |
+
+No run had a violation. Groups 1 to 4 had runs whose operations or verification did not finish.
+
+**The bottleneck is CPU time on the worst machines.** A machine needed 3.8 cores, of which the nodes took 2.4 and the network 1.1, and the worst got 2.9. Its callers alone are 3% of all calls, so they set the
+fleet's p99. That noise exceeded every difference between the variants of groups 1 and 2, so those runs isolated nothing. The counters and a profile showed the causes instead:
+
+| Cause | Remedy | Counter, before and after |
+|---|---|---|
+| The bypass took scheduling delays for a full link | It needs a queue as long as half a write | 16,500 and 3,500 packed payloads a second |
+| Store connections expired between bursts | [They are kept](store-connections.md#handshakes-on-the-fleet) | 770 to 1,900 and 110 to 320 new ones a second, in healthy runs |
+| I/O threads started under a light load | They need a sustained one | 33,000 and 5 jobs a second |
+| A starved leader measured a tiny capacity | At most 32 shards, unless threads need more | 126 and 32 shards |
+| Single samples of a shard sized further splits, each of which stopped the table for 1 to 1.7 s | Two samples in a row must show the load | 67 and 32 shards after a restart, in one run each |
+
+These were not measured apart. Group 3 suggested a large gain over 0.4.0, but 0.4.0 lost twice as many cores in that run. The alternated runs show a much smaller one.
+
+## Open
+
+- The shared table usually splits twice. The second split falls into the first seconds of the measurement. It probably gave the second alternated run its p99, whose later windows had 231 to 266 ms.
+- During a restart the nodes need half as much CPU time again, and open 3,300 peer connections a second. One connection for both directions would halve those.
+- A split table pays for merges and claims with messages, and merges in packs cost $0.40 more than in 0.4.0. Neither has a cheaper design yet.

@@ -38,5 +38,5 @@ their atomicity.
 
 ## Measurements
 
-[performance.md](../docs/performance.md#views-and-restores) has the figures. A restore reaches 15,000 parts/s on one leader and
+[earlier-figures.md](earlier-figures.md#views-and-restores) has the figures. A restore reaches 15,000 parts/s on one leader and
 10,000 on four shards, with 8 transactions in flight and one resolve for each part. That was not optimized.
