@@ -124,6 +124,13 @@ class IdRace:
             ):
                 self.report_violation("OUT3", "aborted without an abort")
 
+    def have_equal_parts(self, *replies):
+        """Releases before 0.5 return no sequence."""
+        end_time = self.recorder.cluster.older_nodes_end_time
+        ignored = {"sequence": None} if any(reply.start < end_time for reply in replies) else {}
+        first, second = ([part | ignored for part in reply.json["parts"]] for reply in replies)
+        return first == second
+
     def check_lookups(self):
         for method, namespace, reply in self.lookups:
             self.recorder.counts[f"id race {method} {reply.status}"] += 1
@@ -137,7 +144,7 @@ class IdRace:
                 commits = commits or [
                     other.answers[0] for other in self.candidates if other.is_committed()
                 ]
-                is_valid = reply.json["parts"] in [commit.json["parts"] for commit in commits]
+                is_valid = any(self.have_equal_parts(reply, commit) for commit in commits)
             elif reply.status == 400:
                 is_valid = self.aligned_home not in (None, namespace) and all(
                     commit.end > reply.start for commit in commits

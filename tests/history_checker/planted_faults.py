@@ -17,6 +17,8 @@ PLANTED_FAULTS = {
     "view_lacks_part": {"VIEW1", "VIEW4", "RD4", "RD5"},
 }
 first_resolves = {}
+# A time may select one of several states, so its listing can be right without its last part.
+restore_revisions = set()
 
 
 def plant_fault(kind, method, target, reply):
@@ -29,6 +31,8 @@ def plant_fault(kind, method, target, reply):
     body, is_listing = reply.json, method == "GET" and "/parts?" in target
     if not isinstance(body, dict):
         return False
+    if "/restores" in target:
+        restore_revisions.add(body["revision"])
     changes = ("/hot" in target and body.get("changes")) or [{"added": []}]
     if (
         kind == "lost_part"
@@ -43,6 +47,7 @@ def plant_fault(kind, method, target, reply):
         and is_listing
         and "prefix" in target
         and "revision" in target
+        and not any(revision in target for revision in restore_revisions)
         and body["parts"]
     ):
         body["parts"].pop()
