@@ -29,7 +29,7 @@ The leader is the run that has the claim, so S103 stays the only fence. It assig
 In a run with 8 workers and 320 parts, the three that were inspected copied 40 or 41 each. It took 5 s before the first byte, of which the probe of the new pool is a part, and 10 s after the last upload.
 That fixed time is what the comparison at equal size loses, as far as it was traced. One worker alone uses only 55% of its link.
 
-Small parts scale worst. Their bytes and both their commits pass through the worker that leads `.deed-backup`, and one process switches them. The shares of those causes were not measured.
+Small parts scale worst. Their bytes and both their commits pass through the worker that leads `.deed-backup`, and one process switches them. [The measurements](#bottlenecks-and-remedies) show the commits.
 A staging namespace for each worker would remove the first, but a resumed run must then search all of them.
 
 ## Following
@@ -60,3 +60,30 @@ Each worker has a link of 20 MB/s to each store. These are single runs on that m
 |---|---|---|---|---|
 | 3 | 1 | 12.5 s | 17.9 s | 40 |
 | 8 | 4 | 14.7 s | 21.2 s | 89 |
+
+## Bottlenecks and remedies
+
+These runs have the same set-up, with temporary timers around the steps of a run and of a part. The load average was 64 to 78, so repetitions differ by up to a third.
+
+| Parts for each worker | Seconds with 1 worker | Seconds with 8 | Fraction of linear, by the medians |
+|---|---|---|---|
+| 100 of 4 MB | 40.1, 40.5, 42.9, 46.2 | 55.3, 55.6, 63.7, 64.2 | 0.70 |
+| 4,000 of 10 KB | 18.5, 19.3, 24.8 | 43.1, 43.6, 43.7, 53.0 | 0.44 |
+
+Only the staging is shared. The other steps take about 7 s with one worker, and 13 s for 32,000 parts, of which their switch and the removal of the staged copies take 6 s.
+
+**Small parts wait for the log of one leader.** Each takes two commits in `.deed-backup`. Together they took 470 ms with one worker, and 1,030 to 1,490 ms with eight. That is two thirds of a part's time,
+and a worker has 256 parts in flight. Two guesses were wrong: links of 2 GB/s still took 42.8 s, and the coordinator used only 0.4 of a core.
+
+**Parts of 4 MB wait for the window for small parts**, which starts at 64 KiB. The mean wait was 15 s with one worker, and from 12 to 24 s among eight. Their transfers took about as long in both cases.
+A run of this size assigns equal shares at its start, so it ends with its slowest worker.
+
+| Remedy, one run each with 8 workers | 10 KB | 4 MB | Why it was not kept |
+|---|---|---|---|
+| A worker writes its payloads into its own packs, so the leader's log has only records | 41.9 s | | It gains almost nothing alone. |
+| The window never falls below 32 MiB | 46.0 s | 61.4 s | It gains nothing alone, and commits would time out on a slow link. |
+| The coordinator stages no part | 48.7 s | 68.7 s | One link stays unused. |
+| The first two | 35.4 s | | It has the fault of the second. |
+| All three, with `--concurrency 1024` | 30.6 s | | It has the faults of both, and reaches only 0.63. |
+
+A staging namespace for each worker remains untried. It changes the stored state of a backup.

@@ -1,7 +1,7 @@
 # The catalog at volume
 
 [Catalog runs](catalog-runs.md) had never held more than 600,000 parts. All figures here are single runs of real processes on the `s3` model, on 32 cores that
-other builds loaded to between 25 and 85. [volume-figures.md](volume-figures.md) has the final ones.
+other builds loaded to between 25 and 85. [volume-targets.md](volume-targets.md) has the final ones.
 
 ## Seeding
 

@@ -47,4 +47,4 @@ The first version did not cache the inline parts of real nodes, which bypass `Up
 ## Checks
 
 The simulator's scenario caught the seven mutants of S186 to S189 at seeds 1 to 18. For that run they were switches in one build, and `./run mutants` was not used.
-Its disk runs each job atomically, so only the model covers a timeout between a job's I/O and its claim. The cache has not run under TSan yet.
+Its disk runs each job atomically, so only the model covers a timeout between a job's I/O and its claim. `IoThreadsUnderFaultsTest` runs the cache under TSan.

@@ -40,6 +40,42 @@ These are from `--case cold-scan --process-count 8` and `--case analytics --size
 | A cold scan of 1,000 parts, three times | 0.38 to 0.48 s, and 422 to 457 GETs | 0.5 s and 100 GETs: the count is missed. Eight writers put about two parts into a segment. |
 | Five queries on 178 MB | Equal results. Warm, each takes 0.09 to 0.17 s longer than on local files, mostly for the proofs of the properties and the listing. | Too small to compare with 1.3 times |
 
+## The targets on the build before the release
+
+Each row is one run of `scripts/duckdb_workload.py` on `5868c0e5`, on 32 cores with a load average of 26 to 95 from other work. Every run checked its rows.
+
+| Case | Result | Target |
+|---|---|---|
+| 16 processes, 30 s | 142 inserts/s at 106 / 190 ms, and 0.30 PUTs each | The rate of 150 is missed. The others are met. |
+| A cold scan of 1,000 unmerged parts from 16 writers | 0.37 to 0.44 s, and 284 GETs | The time is met, and 100 GETs are missed. |
+| The same inserts with background merges, as by default | 5 parts; 0.17 to 0.26 s, and 5 GETs | |
+| Five queries on 10 GB, from the disk cache, without DuckDB's own file cache | Equal results, in 2.0, 2.1, 1.8, 1.2 and 1.4 times the time of local files | 1.3 times: missed by four queries |
+| Ten minutes with 6 processes, a kill or pause every 5 s, 10% ambiguous writes, updates, deletes, merges and the collector | 12,997 commits, 238 conflicts, 15,477 deleted objects, and 11,323,000 right rows | Met |
+
+```sh
+scripts/duckdb_workload.py --process-count 6 --duration-s 600 --ambiguous-fraction 0.1 --change-fraction 0.1 \
+    --attach-option "GC_INTERVAL '1s'" --attach-option "GC_RETENTION '10s'"
+scripts/duckdb_workload.py --case analytics --size-gb 10 --attach-option "CACHE_DIRECTORY 'cache'" --attach-option "CACHE_DIRECTORY_LIMIT '12GiB'"
+```
+
+On an idle machine, three runs of 30 s at `e600225a` had 141, 137 and 141 inserts/s at 106 / 195, 111 / 199 and 107 / 199. With 256 connections they had 1,918, 1,911 and 1,927 at a p99 of 210 to 232,
+and ended with 1,532, 3,133 and 3,471 parts, which meets that target.
+
+No commit of the long run was unresolved, since the nodes settled each ambiguous write within the timeout. The tests of the extension cover that error.
+
+**The rate of inserts** is that of 16 callers who each wait for a read proof of the definition, and then for a commit.
+
+| Remedy | Inserts/s | p50 / p99 | GETs | Why it was not kept |
+|---|---|---|---|---|
+| None | 142 | 106 / 190 | 17,059 | |
+| A proof never waits for a segment's round | 149 | 101 / 167 | 20,794 | It costs [the fleet](read-proofs.md#sharing-rounds-again) requests and CPU time. |
+| A cached definition, checked only by the commit | 196 | 74 / 177 | 11,557 | The first insert after another process's `ALTER` fails, and a query would need a second check. |
+
+**The GETs of a cold scan** are one for each segment that holds parts, and 16 writers put 3.5 parts into a segment. Only merging lowers that count.
+
+**Analytic queries** wait for two proofs in a row, and then for each column chunk. In a profile of the grouping query on 2 GB, DuckDB had 67% of the samples, the kernel 17%, and our library with its checksums 4%.
+With DuckDB's file cache, which is on by default, the sum, the grouping and the text search took 2.3, 1.3 and 1.1 times as long as on local files, instead of 2.2, 2.4 and 1.5. The sum's difference is then the proofs' 0.1 s.
+
 ## The first insert after all servers have left
 
 The first insert of each process took about 1 s, which is the p99 of the short run. Alone, it took 1.2 s, and the next ones 0.1 s. The node's counters show why.

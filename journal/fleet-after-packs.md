@@ -100,6 +100,6 @@ These were not measured apart. Group 3 suggested a large gain over 0.4.0, but 0.
 
 ## Open
 
-- The shared table usually splits twice. The second split falls into the first seconds of the measurement. It probably gave the second alternated run its p99, whose later windows had 231 to 266 ms.
+- The shared table usually split twice; see [further-splits.md](further-splits.md). A late first split gave the second alternated run its p99, whose later windows had 231 to 266 ms.
 - During a restart the nodes need half as much CPU time again, and open 3,300 peer connections a second. One connection for both directions would halve those.
 - A split table pays for merges and claims with messages, and merges in packs cost $0.40 more than in 0.4.0. Neither has a cheaper design yet.

@@ -18,7 +18,7 @@ failed the reads of all others. All figures below are from `deed-load-sim`, with
 `SurgeDetector` is deleted. Two of its uses were needed: no move for 5 s after a takeover, which is now part of a node's backlog, and no degradation during a rise of the load,
 which `BandwidthHistory` now reports. Without the second, one seed of `burst_on_limited_links` degraded a node, and had 27 times the usual p99 afterwards.
 
-The target of fewer lines is missed. All of `src/flow`, the admission, credit and queue files of `src/peer`, the budgets, limiters and controller of `src/attempt`, and `SurgeDetector` have
+The target of fewer lines was first missed, and [later met](#third-pass). All of `src/flow`, the admission, credit and queue files of `src/peer`, the budgets, limiters and controller of `src/attempt`, and `SurgeDetector` have
 2,453 lines together. The same selection had 2,289 in 0.4.0, and 2,744 before `LinkMonitor` became the only signal.
 
 ## Each mechanism turned off
@@ -94,11 +94,6 @@ Packs of 512 KiB drained more slowly (0.99 after an outage), and 1 MiB was no be
 against a target of 1.25: one further transfer halves the bandwidth of a new one. The drain rate after a burst is 0.29 to 1.37 in five seeds, since its last call decides it.
 The price is paid by merges, whose p99 during the burst is 11 to 25 s.
 
-### Open: a busy log after a short outage
-
-In `target_one_table --fault store_outage --fault-duration 5`, nothing commits until 10 s after the outage began, as before these changes. The node then sends only a few requests a second.
-The probable cause is that the lost requests of 64 segments and their checks hold all 128 connections until their inactivity timeout.
-
 ## Steady latency
 
 No remedy brought `limited_links` from about 96 / 235 to 90 / 180: a minimum of repeats gave 240 and 249, shorter flush intervals 235 and 249, and packs from 100 KB 244 and 253.
@@ -133,3 +128,46 @@ Traces of the requests showed the causes. None of the faulty code was part of th
 | `throttled_bucket_settled` | A leader's reads cost 1/8, but each counted fully for the accepted run. After 2 s without throttling its limit rose from 9 to 49, and took 30 s to fall. | The read limiter weights that run by the cost. So a leader also probes later after the throttling has ended, which was not measured. | Seeds 1 to 4 send 1.06 to 1.08 times the read limit, instead of 1.13 to 1.16 |
 
 For the last one, the square root of the cost gave 1.07 to 1.09, a floor of three reads 1.12 to 1.16, and proofs with one round 1.08 with seed 1. A lower floor for key ranges changed nothing.
+
+## Third pass
+
+The selection now has 2,288 lines, against 2,289 in 0.4.0. The pass removed 207 lines of it, and the signal of a [saturated store](saturated-store.md) added 42.
+
+```sh
+cat src/flow/*.{h,cc} src/peer/{admission_controller,credit_window,fair_queue,request_scheduler}.* \
+    src/peer/demand_meter.h src/attempt/{request_limiter,store_controller}.* | wc -l
+```
+
+Each row turns one mechanism off. Latencies are the publish p99 in ms, one for each seed.
+
+| Mechanism | Scenario | With | Without | Result |
+|---|---|---|---|---|
+| No new segment while two are rejected | `throttled_bucket_1000_settled` | 602, 776, 1,054 | 564, 734, 1,131 | Replaced by a pipeline of three in `LogWriter` (5 lines) |
+| A log's retry borrows a permit | The same | | 685, 656, 1,353 | Deleted. Without both, 2 of 11 seeds of `ThrottledLogSendsLargerBatches...` exceeded the limit; with the pipeline of three, none. |
+| Shedding by an estimated wait | The same | | 718, 872, 750 | Deleted. Such a request now fails after half of its timeout. |
+| A log's reads overdraw the balance | `throttled_bucket_settled` | 392, 475, 451 | 478, 302, 367 | Deleted |
+| Only reads weight their run by cost | `throttled_bucket_1000_settled` | 1.09 to 1.13 times the write limit | 1.03 to 1.09 | The switch is deleted. That build also lacked the overdraft. |
+| Repeats draw on the budget | `limited_links`; `target_brownout` | 219, 213, 220; 274, 309, 520 | 211, 216, 219; 274, 314, 520 | Deleted. The link's headroom alone limits repeats, so the budget covers only hedges and retries. |
+| The link's delay in the hedge delay | `store_outage_on_limited_links`; `slow_link` | 589, 531 | 698, 524; identical | Deleted |
+| A standing delay for each flow | `hot_table`, other tables | 394, 416 | 379, 357 | Deleted; the scheduler has one. That build had the other deletions too. |
+| Halving the credits in short terms | `limited_links_partition` | 3,605, 7,239, 3,439 | 3,704, 5,822, 4,118 | Deleted |
+| `min_path_state` | | | | Deleted. It was a test hook; tests now set the thresholds. |
+| A write's cost by its size | `throttled_bucket_1000_settled --nodes 18` | 584, 699 | 751, 943 | Kept |
+| Retries go first | The same, after the first three deletions | 603, 853 | 923, 1,038 | Kept |
+| Slow start at a new leader | `default_split_killed_leader`, other shards | 1.07 to 1.20 times | 1.15 to 1.31 | Kept |
+| Inline limit; clients wait for credits | `hot_table` | Commits 72% | 59 to 63%; 64 to 66% | Kept |
+| No takeover soon after an outage | `store_outage_on_limited_links` | 589, 531 | 735, 717 | Kept. `StoreDelay` is now two members of `StoreController`. |
+| No pack for a short queue | `target_one_table` | $0.49 to 0.63 | $0.65 to 0.66 | Kept |
+| No overdue copy beside a large transfer | `TransfersOnASlowLinkAreSentOnce` | At most 26 GETs | 41 | Kept |
+| A namespace's share of the buffer | `hot_table`; after an outage | | Identical | Kept. No scenario reaches it, but nothing else isolates a blocked table. |
+| Six rules of `RateController` | Its unit tests | | Each fails one or two | Kept |
+
+A caller's windows, payload bytes and offered load were three maps with three ways to expire, and are now one. The two sets of limiters for key ranges are one too.
+
+### What three later mechanisms replaced
+
+| Mechanism | It replaced |
+|---|---|
+| Batched wake-ups (`8bd0677e`) | None. The same commit replaced the rule that starts the I/O threads. |
+| Kept store connections (`dc484a0e`) | None. It is an exception to the choice of the most recently used connection. |
+| The successor check of a restore (`496fa5bd`, `28190c97`) | None. It is no flow control. |

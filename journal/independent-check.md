@@ -199,3 +199,44 @@ $run /tmp/run4 --seed 4604 --nodes 3 --owners 8 --tables 8 --exchange-weight 5 -
   --extra-options '--split-load 15 --gc-interval 0.1 --gc-erasure-period 0.5 --catalog-limit 16384 --memory-limit 256MiB' --max-fault-s 3
 $run /tmp/run5 --seed 4605 --nodes 4 --owners 12 --wide-fraction 0.2 --older-bin-directory OLD_BIN --paused-older-nodes 1 --max-fault-s 3
 ```
+
+## The release of 0.5.0
+
+A model that wrote none of the product's code made this check, on nine builds from `a2286e74` to `03b2d65c`, at a load average of 50 to 125. The latest changes suggested what to add:
+
+| Change | Promise at risk | Checked by |
+|---|---|---|
+| One peer connection carries the calls of both nodes. | Any partition costs only time. | The faults `mute`, `dead_connections` and `power_loss`. `one_way` cuts by destination port, so it no longer silences a node. |
+| A move binds the next term on the leader's reply. | A namespace has one leader, and its successor has every commit. | The faults `failed_handover` and `log_read_errors` |
+| A restore needs a proof that no newer part is a merge. | No part comes back beside its merged form. | Random sequences of merges, drops, views, transfers and restores, with a count of each row |
+| Snapshots and properties count toward `memory-limit`. | That limit, and progress under it | Three nodes with 256 MiB, with and without kills |
+
+### Runs
+
+| Program | Runs | Failed |
+|---|---|---|
+| `run_history.py` | 41 | 3: one by finding 3, and two by a mistake in the checker's new report, whose seeds passed after its correction |
+| The checker as it was for 0.4.0, unchanged | 4 | 0 |
+| `fault_runner.py`: `every-fault`, `partitions`, `shards`, `store` and `zonal` | 6 | 0 |
+| `check_erasure.py` with exchanges, a disk cache and `--catalog-limit 16384` | 14 | 4, by finding 4 |
+
+The history runs had about 130,000 modeled operations, 73,000 more of the Python client, and 798 faults. They included TLS, zonal logs, five upgrades from 0.4.0, repairs, wrong clocks, retention periods down to 1 s,
+and one run each on MinIO and SeaweedFS. No run broke one of the five promises, and no node crashed.
+
+### Findings
+
+| | Finding | State |
+|---|---|---|
+| 1 | Three of 778 restore sequences bound a part beside its merge: the undos of two drops with a restore between them, a check of the target that outlasted an exchange, and a restore of a prefix without `keep_existing`. | Fixed in `8bfd306f`. 1,649 later sequences had none. |
+| 2 | Snapshots on three nodes took one to 412 MiB, at a `memory-limit` of 256 MiB. A single node stayed below 220 MiB. | A known issue |
+| 3 | After one upgrade, aborts of plain ids searched for commits of versions before 0.4, although none had used the pool. An abort of an id that had committed in an unrelated namespace got 400, and still took effect. No outcome was false. | Open |
+| 4 | `deed gc erase` of a quiet pool timed out after 90 s and over 120 rounds, because one leader "has not rewritten its objects". It exits with 1, and a second erasure succeeded in all nine tries. | [Fixed](bugs/idle_table_keeps_inherited_view.md) after this check |
+
+The cause of finding 3 is inferred from the code: a round of 0.4.0 clears `min_claimed_timestamp_ms` if its cut has an unregistered log. Three scripts that killed such rounds did not reproduce it.
+
+Finding 4 first seemed to be the documented delay of two seconds for each transfer. But in one such run, the leader released only 13 inherited views, and it scanned none of its seven shards. So `ExecuteRequest` never
+began to copy. The cause was an idle table whose inherited view never ended. Before the fix, six of 18 further runs exceeded a timeout of 25 s, and two of 12 on `5868c0e5` exceeded 40 s; the documented delay may explain some of those.
+
+Not covered: tokens, TLS to the store, embedded nodes, DuckDB, and several machines.
+
+To repeat the check, add `--tls` and these faults to the commands above.

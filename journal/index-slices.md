@@ -85,6 +85,8 @@ deletions. More rounds gain nothing, because each condemnation still needs an an
 With 30 nodes, a tenth of which are failing, the factor is 2.0 after 150 s, 2.5 after 600 and 900 s, and 2.8 and 3.2 after 1,200 s.
 Without faults it is 1.13 after 1,200 s. It returns to 1.6 within 200 s after 1,000 s of faults; that remainder was not traced.
 
+[Shorter rounds](faults-and-p99.md#reclamation-under-churn) have since met the target.
+
 ## Rounds in a throttled bucket
 
 `throttled_collector` gives three nodes 35 writes a second. Deletes take about 30, the actor's node is at the floor of its write limit,
@@ -126,3 +128,15 @@ Two things remain. The resident growth within a round is about twice the benchma
 of 8 MiB that one thread allocates and another frees, but did not verify it. And the node that receives the drops of unloaded tables
 loads them all: 320 MiB for 2 million blobs, and 678 MiB for 5 million. A purge from checkpoint sections, without a load, would
 bound that. It was not built.
+
+## Two slices
+
+With one cursor, [the blobs delayed the deletion of all other objects](bugs/blobs_delay_deletion_of_segments.md) by up to a whole pass.
+
+| Option | Verdict |
+|---|---|
+| Merge all changes of segments, checkpoints and packs in every round | Rejected by reasoning. Removals of old parts can touch any number of runs, so a round would have no bound. |
+| A second slice that always starts at the first key after the blobs | Rejected by reasoning. It needs no stored cursor, but old packs could use it up before the segments. |
+| **A second slice with its own cursor** | Chosen. A round merges at most twice as many entries. Pending runs of format 3 may span both ranges, so one cursor serves both until they are merged. |
+
+[volume-targets.md](volume-targets.md#the-backlog) has the runs before and after.

@@ -64,5 +64,5 @@ Shortening the delay only when the resident set is high would save that, but nee
 
 These are not scaled: the read-ahead of a takeover, the reads of catalog runs and receipts, the queues of peer connections, and a table of format 3 until its first flush.
 
-A model-run test at 256 MiB then found three gaps, which are open. A snapshot is planned as one record outside every budget (399 MiB for 300,000 parts); [a large one is now refused](bugs/snapshot_exceeds_memory_limit.md). Properties stay resident
-(351 MiB for 1,500 tables with 100 KB each). A part of 100,000 files was accepted, and its resolve was `too_large`; [that upload is now rejected](bugs/small_node_accepts_part_that_it_cannot_read.md). It also found that a page of the audit log could be too large for good; pages now have a limit of bytes.
+A model-run test at 256 MiB then found three gaps, which are now closed. A snapshot was planned as one record outside every budget (399 MiB for 300,000 parts); [a large one is now refused](bugs/snapshot_exceeds_memory_limit.md). Properties stayed resident
+(351 MiB for 1,500 tables with 100 KB each); [their tables are now unloaded](bugs/properties_exceed_memory_limit.md). A part of 100,000 files was accepted, and its resolve was `too_large`; [that upload is now rejected](bugs/small_node_accepts_part_that_it_cannot_read.md). It also found that a page of the audit log could be too large for good; pages now have a limit of bytes.

@@ -164,3 +164,75 @@ Each of these tests of `TransferTest` fails without its fix.
 | 303 | dba497bd | `ACompactionWaitsForTheLastStepOfALargeResolution`. It starts the compaction through `RewriteShard`, and not through the timer. |
 | 158 | ea5b6f22 | `AnErasureWithoutAnOverrideKeepsTheRevisionsBeforeARename` |
 | 1951 | 8c574c29 | `AnErasureThatMissesTheSourceKeepsThePartsOfItsView`. The simulator has not been run with its mutant, `erasure_ends_inherited_view`. |
+
+## Fifth run: all mutants
+
+### Cost
+
+The script rebuilt a scratch tree for each mutant, and gave each of them up to 100,000 seeds of all scenarios. By now a seed takes 0.5 s, a batch of sources 23 s, and an edited header up to 41 batches.
+
+| Build | CPU-minutes for 346 mutants |
+|---|---|
+| The edited batches, for each mutant | 217, estimated from their number |
+| The same with `-O0`, or only the edited source | About half of that. The first slows the seeds, and the second lets the rest of the batch inline the original function. |
+| All mutants in one program, behind a run-time switch | 15, measured |
+
+So each edited function now has one more copy of its body for each mutant, and an environment variable selects the mutant. Only four mutants edited something else than a function body, and were rewritten.
+The oracles and the tests are not compiled again, so a mutant of an inline function cannot change them. A failure counts only if the same program passes that seed or test without the mutant.
+
+A mutant may also name the scenario, or the drawn features, that can reach it. `--features` only skips the other seeds. A profile of the simulator was flat, except for 9% in a poll of the backup scenario.
+
+### Survivors
+
+At commit 5868c0e5, each mutant first got about 60 seeds that reach it. 71 survived, and 3 only violated an invariant of the product. These changes made the simulator catch the rarest ones:
+
+| Change | Mutants that it catches |
+|---|---|
+| `--races` deposes a leader with slow replies, or delays a reader, while each commit is read at once. | `read_during_release`, `earlier_head_read_as_proof`, `earlier_segment_as_proof`, `reader_ignores_floor`, `leader_ignores_min_position` |
+| It stalls one step of a writer while the source of its bytes is removed and collected. | `stale_pin_commits`, `stale_pin_held`, `old_index_trusted`, `late_registration` |
+| Random stalls missed three races in 200 seeds or more, so these have scripted variants. | `unwritten_blob_trusted`, `sealed_hold_trusted`, `run_is_not_held` |
+| It pauses a writer of a contended register before its read-back. | `history_overflow_is_conflict` |
+| A focus on merges in a split table, with clocks that differ by up to 900 ms. | `deferred_lock_ignores_version`, `deferred_lock_ignores_time`, `feed_leaves_generation_early` |
+| The oracle checks S45 and S147 in each record. | `receipt_during_reshard`, `commit_revision_has_provisional_index` |
+| The backup scenario kills a run after it has stored its first transaction. | `pending_switch_needs_no_enabling` |
+| The mutant also removes the invariant that stopped the leader before its record was written. An oracle then reports the damage. | `edit_survives_transfer`, `edit_survives_split`, `unfinished_record_applied` |
+| The mutant also edits the verification of S123, which moved the parts that it had skipped. | `erasure_skips_segments` |
+
+### Mutants that a unit test catches
+
+The check runs the named test for these, and reports them apart from the simulator's. The simulator reaches them rarely or never.
+
+| Why the simulator misses them | Mutants |
+|---|---|
+| They need a process that is restored from a memory snapshot while its log has a gap and copies. | `carriers_not_checked`, `own_slot_not_checked`, `segments_not_chained`, `read_ignores_carriers`, `fork_not_detected`, `lease_released_without_witness` |
+| They need one kind of damage of one object in one state, and the damage scenario draws all three. | `seal_proves_no_segment`, `outdated_binding_is_loaded`, `round_ignores_registrations`, `marker_term_ignored`, `repair_overwrites_changed_binding`, `truncation_loses_stored_spans`, `damaged_copy_not_restored` |
+| They need an interrupted or a wrong fsck, which is rare in a seed. A simulated pool has no excess reference. | `traced_log_not_recorded`, `trace_ignores_unresolved_split`, `concurrent_corrections` |
+| They need an erasure that is killed, misses a leader, or scans more ranges than it can keep. | `erasure_ends_later_views`, `erasure_ends_inherited_view`, `erasure_trusts_any_checksum` |
+| They need concurrent restores into one target, or a rare order of the calls for views and properties. | `restore_ignores_its_guard`, `restore_checks_its_target_once`, `view_at_invalid_cut`, `revision_gets_later_properties`, `expiry_uses_stale_entry` |
+| They need a step that is delayed across a rare event: an unfinished checkpoint, an unloading, an archive of receipts, a split or a clock correction. | `unfinished_checkpoint_raises_epoch`, `unfinished_checkpoint_drops_holds`, `snapshot_replaces_later_marker`, `late_upgrade_raises_marker`, `runs_selected_once`, `claim_kept_in_new_generation`, `retention_ignores_clock_skew` |
+
+The tests of `seal_proves_no_segment`, `snapshot_replaces_later_marker` and `unfinished_checkpoint_raises_epoch` are new.
+`concurrent_corrections` and `claim_kept_in_new_generation` are no longer declared redundant. Only `early_grant_after_failed_round` and `round_without_reservation` are, for the reason given above.
+
+### Result
+
+All 347 mutants ran on one build of commit b9dde1a7, in which `release_confirmed_early` was repaired, since it did not compile. None survived.
+
+| Verdict | Mutants |
+|---|---|
+| A check of the simulator fails | 313 |
+| A unit test fails | 31 |
+| Only an invariant of the product fails, in the first 30 failing seeds: `split_omits_properties`. A check had caught it at 5868c0e5. | 1 |
+| Redundant; 2,000 seeds of `--operation-ids` pass | 2 |
+
+**No single call of `./run mutants` has run to its end.** The first was stopped after 308 mutants and 15 minutes on five cores, because four workers were busy with slow ones. The same program then ran the others:
+
+- `delta_without_drop` had survived 8 CPU-minutes of all scenarios. It now selects `--features=steps`, where seed 2,120 catches it. `VolumeTest.DeferredDropSurvivesInTheDeltaOfACheckpoint` is new, and fails with it too.
+- `stream_hides_gap` makes seed 10 loop until the CPU guard ends it. The simulator was started at seed 11, and seed 18 caught the mutant.
+- The two redundant mutants now select the scenario of their rule.
+
+The slowest catches were `stale_pin_held` at seed 877 of `--races`, `key_resolved_out_of_order` at seed 557 of `--engine`, `exit_keeps_damaged_checkpoint` at seed 494 of `--damage`, and
+`trace_ignores_decided_transfer` at seed 260 of `--transfers`. The product has changed since b9dde1a7, and the mutants have not run on a later commit. They all compile at 77c40201.
+
+Most of the 31 mutants with a unit test had only their first 60 seeds at 5868c0e5, so a longer search may catch them. The fourth run did catch `round_ignores_registrations`, `marker_term_ignored`,
+`repair_overwrites_changed_binding` and `view_at_invalid_cut`. The reasons in the table above come from reading the code.

@@ -132,3 +132,21 @@ machine with 32 AMD EPYC cores. Four nodes published 533 parts/s to one table. L
 
 etcd wins on merges, renames and resolves, which need no store request there. That server has no collector, receipts or TLS, and its three
 members had no delay between them.
+
+## Before the release of 0.5.0
+
+`e600225a` ran three times on an idle machine with 32 AMD EPYC cores, alternating with the first version, `83a0739`. Each version used its own `deed bench` and emulator, with a warm-up of 20 s and 10 measured seconds.
+
+| Case | `83a0739` | `e600225a` |
+|---|---|---|
+| 32 nodes: publish | 95 / 201, 95 / 202, 95 / 200 | 85 / 145, 82 / 139, 83 / 138 |
+| Their merges; their resolves | 145 / 319; 33 / 125 in the median | 126 / 235; 44 / 95 |
+| One table, 12 nodes, 1,600 parts/s: publish | 118 / 227, 117 / 249, 112 / 218 | 88 / 142, 89 / 147, 88 / 162 |
+| Its merges; its resolves | 185 / 366; 31 / 137 | 139 / 244; 48 / 101 |
+
+The first version still has the lower median resolve. The same runs had `bench/peers/run_etcd.sh --systems deedstore pack-repeated --workloads shared --faults healthy --warmup 8 --duration 10`:
+
+| System | Publish | Merge | Resolve | $ per million |
+|---|---|---|---|---|
+| deedstore | 80 / 134, 81 / 135, 81 / 129 | 121 / 225, 121 / 221, 116 / 225 | 42 / 95, 43 / 86, 41 / 107 | 0.87, 0.86, 0.89 |
+| Repeated packs, with the names in etcd | 79 / 147, 79 / 139, 79 / 143 | 83 / 149, 83 / 157, 81 / 144 | 2 / 10, 2 / 12, 2 / 8 | 1.60, 1.57, 1.56 |

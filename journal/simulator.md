@@ -105,6 +105,22 @@ For 0.2, with slow steps and the larger workload, it took three runs. [bugs.md](
 The check of the final commits was tightened after the last run, and has passed 40,000 seeds since.
 The last run reached all 129 probes. The rarest were `repack.stale_pins` (14 seeds) and `node.late_bindings_adopted` (22).
 
+## Seeds before the release of 0.5.0
+
+Each failing seed was replayed on the commit where it failed, without and with its fix.
+
+| Commit | Seeds | Failed | Cause |
+|---|---|---|---|
+| 5868c0e5 | 50,000 from 910,000,001 | 2 | Oracle: [former runs expire](bugs/listing_oracle_ignores_former_runs.md) |
+| | | 1 | Oracle: [an erasure behind a backlog](bugs/erasure_oracle_ignores_backlog.md) |
+| | | 1 | Product: [limited zonal deletes fail an erasure](bugs/limited_zonal_deletes_fail_erasure.md) |
+| | | 1 | Product: [an abandoned shard blocks all erasures](bugs/shard_bound_during_unloading_blocks_erasure.md) |
+| 5868c0e5 | 30,000 with `--damage`, from 920,000,001 | 5 | Product: [a repair misses a loss that one mirror shows](bugs/repair_misses_loss_in_one_mirror.md) |
+| | | 1 | Product: [a repair fails on the shadows of lost runs](bugs/repair_fails_on_shadows_of_lost_runs.md) |
+| 34b82957 | 8,127 from 930,000,001, of 10,000 planned | 1 | Product: [a node aborts in a takeover](bugs/takeover_aborts_without_zonal_description.md) |
+
+The older seeds [6081998](bugs/short_garbage_lists_delay_erasure.md) and [6098639](bugs/fast_clock_wakes_idle_shards_in_every_pass.md) fail at 3e158511, and pass there with their recorded fixes.
+
 ## Not covered
 
 Damaged or lost objects, permanent store errors, a derived id whose timestamp falls between tries, a concatenation onto one of its

@@ -56,6 +56,6 @@ Of 20 seeds of `sim/unsafe_takeover_scenario.cc`, 2 to 7 caught each of the four
 ## Costs and limits
 
 - Each writing command pays the six round trips, and needs the store to accept writes even if it would
-  only forward. A check before the first write of a transient process would avoid both, and is not built.
+  only forward. A check before the first write of a transient process would avoid both. Only [reading commands](interface-timings.md#the-worst-gaps) have that.
 - A store that turns unsafe has up to 90 s before a node notices that takes nothing over.
 - The size check sends one chunk. A limit above that can still reject a larger checkpoint or segment.

@@ -29,7 +29,7 @@ No second model has reviewed these yet. Only the tests, the load simulator and `
 
 The first try of repair 2 set `min_tenure` to an hour, which leaves the shards where the split put them. It had no move and no fence, but it failed the assertion that the leases end:
 15 of 60 claims were still granted early at a network latency of 300 ms. The likely cause, from reading only, is that `ClaimWitness::IsSlow` expires after 5 s,
-and a leader that gets claims less often then renews its lease. That is not fixed. `ASlowNetworkCausesNoFence` keeps this placement, and asserts only that there is no move and no fence.
+and a leader that gets claims less often then renews its lease. That was [fixed later](bugs/claims_stay_early_on_slow_network.md).
 
 ## Not weaker
 

@@ -1,6 +1,6 @@
 # Figures of the collector and the catalog at volume
 
-These are the final measurements of the designs in [index-slices.md](index-slices.md), [fsck.md](fsck.md) and [catalog-runs.md](catalog-runs.md).
+These are measurements of the designs in [index-slices.md](index-slices.md), [fsck.md](fsck.md) and [catalog-runs.md](catalog-runs.md). [volume-targets.md](volume-targets.md) has later ones.
 
 ## The collector
 

@@ -232,3 +232,35 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `snapshot_exceeds_memory_limit.py` starts with a split table | Stricter | That must accept a small snapshot and refuse a large one. The earlier workload and limit follow unchanged. |
 | `id_races.py` ignores `sequence` if a reply began while a node of 0.4.0 ran | Follows the manual | That release returns none, so an upgrade run reported two false violations. `operations.py` has the same rule. |
 | The planted fault `view_lacks_part` skips the revisions of restores | As strict | It went undetected once. A time may select one of several states, so the shortened listing was probably right. |
+| `UndoOfARemovalBindsNoSourceOfALaterMerge`, `UndoOfAPermanentDropOfAPrefixNeedsThatPrefix` and `test_undo_of_a_merge_binds_its_sources_only_without_its_output` expect a refusal, and then restore with `restart` | Follows the manual | They restored a removed part beside a newer one, which [may be its merged form](bugs/restore_misses_merge_of_two_transactions.md). The message no longer names the successor. |
+
+## Reproductions before 0.5.0
+
+[release-checks.md](release-checks.md) has the runs. These rows are by the author of the changes.
+
+| Change | Strictness | Reason |
+|---|---|---|
+| Four scripts of clocks split their table with `spread_namespace` | Stricter | The burst of `split_namespace` made logs merge during the trigger. Each node must now lead a shard, so a script cannot pass with one clock. The split gets about 35 publishes a second, and the checks are unchanged. |
+| `gateway_try_executes_after_other_receipt_expires.py` writes 20 objects before the first job | As strict | Its first receipt then gets a run of its own, and no longer expires with those of the second job. |
+| `repair_leaves_stale_shard_map.py` passes `--divide-transactions` | As strict | A discard in a split namespace needs that flag. |
+| `repair_lists_loss_for_retired_log.py` lists `registrations/` | As strict | A key under `probe/` now has the log's id too. |
+| `gateway_etag_fails_java_sdk` is skipped without `AWS_JAVA_SDK_CLASSPATH` | No check is lost | Its set-up always failed there, since `./run` installs no SDK. `test_the_sdk_for_java_is_told_that_an_etag_is_no_md5` runs in CI. |
+| Four scripts find 0.3.0 in `build/format-3-release`, and two of them leave `needs_idle_machine` | As strict | Their set-up always failed under `./run`. |
+| `backup_worker_without_source_stalls_runs.py` has the latency of S3, and slow listings for its leader | Stricter | The worker often joined too late to get a task, so the script passed with the bug. The limit is unchanged. |
+
+## The simulator's oracles and mutants before the release
+
+| Change | Strictness | Reason |
+|---|---|---|
+| The listing oracle accepts an expired revision once parts have left a shard in a run, after the listing began and a retention period ago | Follows S117; not reviewed | [The oracle was wrong](bugs/listing_oracle_ignores_former_runs.md). |
+| The erasure oracle repeats a call that has timed out while the collector's backlog shrank | Weaker for seeds with a backlog; not reviewed | [The oracle was wrong](bugs/erasure_oracle_ignores_backlog.md). The last call has all earlier checks. |
+| `retransmission_with_new_id`, `read_during_release`, `window_in_id_ignored` and `fallback_without_permission` have new edits | Equal; not reviewed | A mutant may now edit only function bodies. They break the same rules. |
+| The mutation check runs only the failing seed without the mutant, instead of all seeds up to it | Equal; not reviewed | Only that seed decides the verdict. |
+| Some mutants name a unit test that must fail, instead of having to be caught by the simulator | Weaker for the simulator; not reviewed | [The journal](mutation-check.md#mutants-that-a-unit-test-catches) lists them. Two of them were declared redundant before. |
+| `edit_survives_transfer`, `edit_survives_split`, `unfinished_record_applied` and `erasure_skips_segments` have further edits | Another mutant; not reviewed | They also remove the product's second defense, so that an oracle has to notice. |
+| About 3.5% of the seeds have a focus on merges, and 30% of the backup seeds kill one more run | Stricter, but those seeds no longer have their drawn faults; not reviewed | The oracle also checks S45 and S147 in each record. |
+| `NewestGoesFirstOnlyInALongQueue` checks a flow's delay instead of its standing delay, and `SlowLargeWritesShowCongestion...` no longer checks `EstimateQueueDelay` | Weaker; not reviewed | [Both mechanisms are deleted](flow-control.md#third-pass). |
+| `PayloadPathTest` and 30% of the simulator's seeds force packs through the thresholds instead of `min_path_state` | Equal for the test. Those seeds now have a busy link, so they merge no logs; not reviewed | The switch is deleted. |
+| The load simulator gives a log 256 connections of its own instead of a share of 128 | Another model; not reviewed | [It follows the S3 client](bugs/short_outage_blocks_busy_log.md). The new scenario fails with 128 of its own. |
+| `ASlowNetworkCausesNoFence` has a new name, and also requires that the leases end | Stricter | [The bug is fixed](bugs/claims_stay_early_on_slow_network.md). |
+| The mutant `copy_of_unproven_carrier` has another anchor | Equal; not reviewed | The line is gone. |

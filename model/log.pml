@@ -432,6 +432,7 @@ active [LOG_COUNT] proctype lead_namespace() {
        atomic {                      /* read_namespace checks the same load and revision test, step by step */
            if
            :: get_binding_revision() == revision -> load_state(cursor, state)
+           :: get_binding_revision() == revision && is_released(term)  /* a planned move loads later */
            :: else -> cursor = 0
            fi;
            skip
@@ -440,9 +441,13 @@ active [LOG_COUNT] proctype lead_namespace() {
        :: d_step { get_binding_revision() != revision -> term = 0; revision = 0; state = 0 }
        :: d_step {                   /* the overwrite can be applied after this log was sealed */
            get_binding_revision() == revision ->
-           check_property(acknowledged_commits_survive, is_subset(acknowledged_mask, state));
-           term++; binding_term = term; term_logs[term] = _pid;
-           leader_terms[_pid] = term; leader_states[_pid] = state; revision = 0; state = 0
+           check_property(acknowledged_commits_survive, cursor > 0 || is_subset(acknowledged_mask, state));
+           term++; binding_term = term; term_logs[term] = _pid; revision = 0
+          };
+          load_state(cursor, state);
+          atomic {
+           check_property(acknowledged_commits_survive, is_sealed[_pid] || is_subset(acknowledged_mask, state));
+           leader_terms[_pid] = term; leader_states[_pid] = state; state = 0
           };
           do
           :: d_step {

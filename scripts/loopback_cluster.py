@@ -27,9 +27,12 @@ class LoopbackCluster(contextlib.ExitStack):
     """A context that kills its processes and removes their files when it ends."""
 
     def __init__(
-        self, bin_directory: Path, has_tls_store: bool = False, store_thread_count: int = 1
+        self,
+        bin_directory: Path,
+        has_tls_store: bool = False,
+        store_thread_count: int | None = None,
     ) -> None:
-        """`bin_directory` has the emulator and the load generator."""
+        """`bin_directory` has the emulator, with its default threads, and the load generator."""
         super().__init__()
         self._bin_directory, self._has_tls_store = bin_directory, has_tls_store
         self._store_thread_count = store_thread_count
@@ -113,7 +116,7 @@ class LoopbackCluster(contextlib.ExitStack):
     def _start_emulator(self) -> None:
         address = f"127.0.0.1:{find_free_ports(1).start}"
         self.access = ClusterAccess(f"http://{address}", secrets.token_hex(16))
-        arguments = [f"--threads={self._store_thread_count}"]
+        arguments = [f"--threads={self._store_thread_count}"] if self._store_thread_count else []
         if self._has_tls_store:
             certificate, key = create_certificate(self.directory, "store")
             self.access = ClusterAccess(f"https://{address}", self.access.secret, certificate)

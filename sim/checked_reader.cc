@@ -203,7 +203,8 @@ void CheckedReader::CheckListing(const std::string& namespace_name, const ListOp
       FindStates(context_.catalog.GetNamespace(namespace_name), event.interval);
   CheckPage({namespace_name, options, state_indexes, state_indexes.back(),
              context_.catalog.intents().FindCut(namespace_name, DecodeRevision(page.revision),
-                                                event.interval)},
+                                                event.interval),
+             start_ns},
             page);
 }
 
@@ -313,7 +314,8 @@ void CheckedReader::CheckPageFailure(OpenListing listing, const Status& error) {
   const NamespaceModel& model = context_.catalog.GetNamespace(listing.namespace_name);
   context_.reporter.Check(
       std::ranges::any_of(model.states | std::views::drop(listing.oldest_state_index),
-                          has_expired_version),
+                          has_expired_version) ||
+          MayFormerRunsHaveExpired(listing),
       "S15: a revision of {} expired before the end of its retention period: {}",
       listing.namespace_name, error.message());
 }
@@ -364,6 +366,18 @@ bool CheckedReader::MayMoveHaveExpired(const std::string& namespace_name,
   return std::any_of(begin, end, [&](const auto& entry) {
     return context_.MayBeOlderThan(entry.second, retention);
   });
+}
+
+// A revision from before a split or a join needs the runs that its shards had then (S117).
+bool CheckedReader::MayFormerRunsHaveExpired(const OpenListing& listing) {
+  const auto has_expired = [&](const NamespaceModel::RunMove& move) {
+    return move.logged_ns > listing.start_ns &&
+           context_.MayBeOlderThan(move.time_ms, node_.config().options.collector.retention);
+  };
+  return std::ranges::any_of(
+      context_.catalog.ListShards(listing.namespace_name), [&](const std::string& name) {
+        return std::ranges::any_of(context_.catalog.GetShard(name).run_moves, has_expired);
+      });
 }
 
 // Wall clocks measure the retention of a version's metadata. StoreOracle checks that of its data.

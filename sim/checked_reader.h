@@ -52,6 +52,7 @@ class CheckedReader {
   void CheckPage(OpenListing listing, const PartPage& page);
   void CheckPageFailure(OpenListing listing, const Status& error);
   bool MayMoveHaveExpired(const std::string& namespace_name, const std::string& version);
+  bool MayFormerRunsHaveExpired(const OpenListing& listing);
   bool MayHaveExpired(const std::string& namespace_name, const std::string& version);
 
   Context& context_;

@@ -57,6 +57,7 @@ struct OpenListing {
   std::vector<size_t> state_indexes;
   size_t oldest_state_index = 0;  // Of those during the first page.
   std::optional<VersionMap> cut;  // Set while the revision is a cut that matches all pages.
+  int64_t start_ns = 0;           // Of the first page.
 };
 
 // A reader of the change feed, whose next changes any node may request.
@@ -80,7 +81,7 @@ struct ViewModel {
 // The state that the parts of one simulation share.
 struct Context {
   Context(uint64_t seed, bool is_tracing)
-      : random(SeededRandom(~seed, 0)),
+      : random(CreateRandomSource(seed)),
         settings(DrawSettings(random)),
         cluster({.latency = settings.store_latency, .seed = seed}),
         reporter(cluster.scheduler(), is_tracing) {}

@@ -5,6 +5,7 @@
 
 #include "catalog/internal_parts.h"
 #include "runtime/combinators.h"
+#include "sim/garbage_check.h"
 
 namespace deed::sim {
 namespace {
@@ -71,15 +72,26 @@ void AddCheckpoints(Context& context, std::set<ObjectId>& objects) {
   }
 }
 
-Task<> CheckErasureRequest(Context& context, SimNode& node) {
-  std::set<ObjectId> objects = FindSharedObjects(context);
+Task<bool> CheckErasureRequest(Context& context, SimNode& node, ErasureExpectations& expectations) {
+  auto& [objects, retained_parts] = expectations;
+  objects.merge(FindSharedObjects(context));
   AddCheckpoints(context, objects);
-  const auto retained_parts = ListRetainedParts(context);
+  retained_parts.merge(ListRetainedParts(context));
+  const uint64_t backlog = GetCollectorBacklog(context);
+  const TimePoint deadline = context.GetTime() + kErasureTimeout;
   const Result<CollectorRunReport> report =
-      co_await node.core().EraseGarbage(std::nullopt, context.GetTime() + kErasureTimeout);
+      co_await node.core().EraseGarbage(std::nullopt, deadline);
+  // A seed with tiny rounds and tiny index runs may need longer for the backlog of its faults.
+  if (const uint64_t remaining_backlog = GetCollectorBacklog(context);
+      report.code() == StatusCode::kUnavailable && context.GetTime() >= deadline - 1s &&
+      remaining_backlog < backlog) {
+    context.reporter.Trace("the erasure times out; its backlog has fallen from {} to {}", backlog,
+                           remaining_backlog);
+    co_return false;
+  }
   if (!context.reporter.Check(report.ok(), "liveness: the erasure fails: {}",
                               report.status().message())) {
-    co_return;
+    co_return true;
   }
   for (const auto& names : ListRetainedParts(context)) {
     context.reporter.Check(!retained_parts.contains(names),
@@ -89,6 +101,7 @@ Task<> CheckErasureRequest(Context& context, SimNode& node) {
     context.reporter.Check(!context.store_oracle.IsIntact(object) || IsFilledPack(context, object),
                            "S35: {} remains after an erasure request", object.ToKey());
   }
+  co_return true;
 }
 
 Task<> CheckErasurePeriod(Context& context, Duration period) {
@@ -104,13 +117,13 @@ Task<> CheckErasurePeriod(Context& context, Duration period) {
 
 }  // namespace
 
-Task<> CheckErasure(Context& context, SimNode& node) {
+Task<bool> CheckErasure(Context& context, SimNode& node, ErasureExpectations& expectations) {
   const Duration period = context.settings.GetCommonOptions().collector.erasure_period;
-  if (period <= context.settings.duration) {
-    co_await CheckErasurePeriod(context, period);
-  } else {
-    co_await CheckErasureRequest(context, node);
+  if (period > context.settings.duration) {
+    co_return co_await CheckErasureRequest(context, node, expectations);
   }
+  co_await CheckErasurePeriod(context, period);
+  co_return true;
 }
 
 }  // namespace deed::sim

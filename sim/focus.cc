@@ -7,6 +7,7 @@ namespace deed::sim {
 // A reference becomes unsafe only if it is delayed across about three rounds while its object loses
 // all others. Independent draws rarely combine the settings that this needs.
 void FocusOnCollectorRaces(RandomSource& random, Settings& settings) {
+  settings.focuses.insert(Focus::kCollectorRaces);
   const auto interval = random.DrawMilliseconds(40ms, 150ms);
   const uint64_t pack_threshold_bytes = random.DrawOneOf({0, 0, 1024});
   for (NodeConfig& node : settings.nodes) {
@@ -42,6 +43,7 @@ void FocusOnCollectorRaces(RandomSource& random, Settings& settings) {
 // A node acts on stale knowledge only if one fault outlasts its takeover, or the seal of its log
 // and three rounds, while the other nodes stay healthy.
 void FocusOnDeposedNodes(RandomSource& random, Settings& settings) {
+  settings.focuses.insert(Focus::kDeposedNodes);
   settings.faults = {.mean_interval = settings.duration / 3,
                      .min_duration = settings.duration / 4,
                      .max_duration = settings.duration * 2 / 3};
@@ -64,6 +66,7 @@ void FocusOnDeposedNodes(RandomSource& random, Settings& settings) {
 // source, so no operation may move a namespace. A load from the store ends with a read of the
 // binding, whose slow reply makes the state old without delaying any round.
 void FocusOnRemoteCopies(RandomSource& random, Settings& settings) {
+  settings.focuses.insert(Focus::kRemoteCopies);
   settings.faults = {.mean_interval = settings.duration / 3,
                      .min_duration = settings.duration / 2,
                      .max_duration = settings.duration,
@@ -93,6 +96,7 @@ void FocusOnRemoteCopies(RandomSource& random, Settings& settings) {
 // The repacker and fsck read objects that the collector deletes a few rounds after their removal,
 // and the repacker's pin becomes stale only if its upload and then a segment are slow.
 void FocusOnBackgroundWork(RandomSource& random, Settings& settings) {
+  settings.focuses.insert(Focus::kBackgroundWork);
   for (NodeConfig& node : settings.nodes) {
     node.options.pool_settings.pack_threshold_bytes = 2048;
     node.tuning.repack.min_delay = 20ms;
@@ -120,6 +124,7 @@ void FocusOnBackgroundWork(RandomSource& random, Settings& settings) {
 // A call or a checkpoint falls between two steps of a large record or of a scan only if there are
 // many steps, each of them is slow, and calls are frequent.
 void FocusOnSteps(RandomSource& random, Settings& settings) {
+  settings.focuses.insert(Focus::kSteps);
   for (NodeConfig& node : settings.nodes) {
     node.tuning.leader.max_parts_per_change = static_cast<int>(random.DrawInteger(1, 2));
     node.runtime.slow_step_probability = 1;
@@ -136,6 +141,7 @@ void FocusOnSteps(RandomSource& random, Settings& settings) {
 // A segment survives only as a copy if its write is delayed, a later one is not, and its log ends
 // in between. The copy is read and preserved only if parts in it live long enough.
 void FocusOnRepeats(RandomSource& random, Settings& settings) {
+  settings.focuses.insert(Focus::kRepeats);
   const auto interval = random.DrawMilliseconds(100ms, 500ms);
   for (NodeConfig& node : settings.nodes) {
     node.options.collector.interval = interval;
@@ -167,9 +173,44 @@ void FocusOnRepeats(RandomSource& random, Settings& settings) {
   }
 }
 
+// A shard skips the lock round only for a merge of parts in several shards. It must refuse only if
+// one of them has just been replaced, or was committed by a clock that is ahead of the home's.
+void FocusOnMerges(RandomSource& random, Settings& settings) {
+  settings.focuses.insert(Focus::kMerges);
+  const auto join_delay = random.DrawMilliseconds(300ms, 10s);
+  for (NodeConfig& node : settings.nodes) {
+    node.options.max_shard_count = 4;
+    node.options.split_load = 1;
+    node.options.join_delay = join_delay;
+    node.runtime = {};
+  }
+  settings.store_latency = kExpressLatency;
+  settings.faults = {
+      .mean_interval = settings.duration / 10,
+      .min_duration = 10ms,
+      .max_duration = 1s,
+      .max_clock_jump = 900ms,
+      .network = {.delay_probability = random.DrawOneOf({0.0, 0.1}), .max_delay = 200ms}};
+  settings.faults.weights[std::to_underlying(FaultKind::kClockJump)] = 1;
+  WorkloadSettings& workload = settings.workload;
+  workload.action_weights = {};
+  for (const Action action : {Action::kCreate, Action::kOverwrite, Action::kMerge, Action::kRename,
+                              Action::kRetry, Action::kAbort}) {
+    workload.action_weights[std::to_underlying(action)] = random.DrawInteger(1, 4);
+  }
+  workload.namespace_names.resize(1);
+  workload.name_count = random.DrawInteger(6, 12);
+  workload.clients_per_node = 2;
+  workload.mean_think_time = settings.duration * settings.nodes.size() / 150;
+  workload.large_file_probability = 0;
+  workload.slow_upload_probability = 0;
+  workload.option_probability = 0;
+}
+
 // A replaced version can expire early only if it is resolved within its retention period, on a
 // leader whose clock is further ahead than that of the removal, but within the supported error.
 void FocusOnClockJumps(Settings& settings) {
+  settings.focuses.insert(Focus::kClockJumps);
   for (NodeConfig& node : settings.nodes) {
     node.options.collector.retention =
         std::chrono::ceil<std::chrono::milliseconds>(settings.duration / 2);

@@ -11,6 +11,7 @@ void FocusOnRemoteCopies(RandomSource& random, Settings& settings);
 void FocusOnBackgroundWork(RandomSource& random, Settings& settings);
 void FocusOnSteps(RandomSource& random, Settings& settings);
 void FocusOnRepeats(RandomSource& random, Settings& settings);
+void FocusOnMerges(RandomSource& random, Settings& settings);
 void FocusOnClockJumps(Settings& settings);
 
 }  // namespace deed::sim

@@ -198,6 +198,11 @@ std::string FindGarbage(Context& context, const std::set<std::string>& old_keys,
 
 }  // namespace
 
+uint64_t GetCollectorBacklog(Context& context) {
+  const pb::IndexRoot root = GetCommittedRoot(context);
+  return root.is_behind() ? CountUnfoldedCheckpoints(context, root) : 0;
+}
+
 void CheckGarbageIsCollected(Context& context) {
   Scheduler& scheduler = context.cluster.scheduler();
   const auto has_violation = [&] { return !context.reporter.violations().empty(); };

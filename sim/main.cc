@@ -19,6 +19,8 @@
 #include "sim/engine_scenario.h"
 #include "sim/gateway/gateway_simulation.h"
 #include "sim/operation_id_scenario.h"
+#include "sim/race_scenario.h"
+#include "sim/seed_features.h"
 #include "sim/seed_runner.h"
 #include "sim/simulation.h"
 #include "sim/transfer_scenario.h"
@@ -50,8 +52,18 @@ SeedResult RunDamageScenarios(uint64_t seed, bool is_tracing) {
   return result;
 }
 
+SeedResult RunRaceScenarios(uint64_t seed, bool is_tracing) {
+  SeedResult result = RunStaleReadScenario(seed, is_tracing);
+  AddScenarioResult(RunContendedRegisterScenario(seed, is_tracing), result);
+  AddScenarioResult(RunLateReferenceScenario(seed, is_tracing), result);
+  return result;
+}
+
 SeedResult RunAllScenarios(uint64_t seed, bool is_tracing) {
   SeedResult result = RunSimulation(seed, is_tracing);
+  if (seed % 2 == 1) {
+    AddScenarioResult(RunRaceScenarios(seed, is_tracing), result);
+  }
   if (seed % kSeedsPerDamageScenario == 0) {
     AddScenarioResult(RunDamageScenarios(seed, is_tracing), result);
   }
@@ -139,6 +151,7 @@ int RunProgram(int argc, char** argv) {
   std::optional<uint64_t> seed;
   std::vector<std::string> ranges;
   std::vector<uint64_t> seeds;
+  std::vector<std::string> feature_names;
   RunnerOptions options;
   bool is_tracing = false;
   Scenario scenario = RunAllScenarios;
@@ -149,29 +162,26 @@ int RunProgram(int argc, char** argv) {
       ->each([&](const std::string& range) { AppendSeeds(range, seeds); });
   app.add_flag("--trace", is_tracing, "Print every call, fault and stored change")
       ->needs(seed_option);
-  app.add_flag_callback(
-      "--damage", [&] { scenario = RunDamageScenarios; },
-      "Run only the damage scenario, for every seed");
-  app.add_flag_callback(
-         "--backup", [&] { scenario = RunBackupScenario; },
-         "Run only the backup scenario, for every seed")
-      ->excludes("--damage");
-  app.add_flag_callback(
-         "--operation-ids", [&] { scenario = RunOperationIdScenario; },
-         "Run only the scenario of reused operation ids, for every seed")
-      ->excludes("--damage", "--backup");
-  app.add_flag_callback(
-         "--engine", [&] { scenario = RunEngineScenario; },
-         "Run only the scenario of properties, sequences and TTLs, for every seed")
-      ->excludes("--damage", "--backup", "--operation-ids");
-  app.add_flag_callback(
-         "--disk-cache", [&] { scenario = RunDiskCacheScenario; },
-         "Run only the scenario of the disk cache, for every seed")
-      ->excludes("--damage", "--backup", "--operation-ids", "--engine");
-  app.add_flag_callback(
-         "--transfers", [&] { scenario = RunTransferScenario; },
-         "Run only the scenario of renamed and exchanged namespaces, for every seed")
-      ->excludes("--damage", "--backup", "--operation-ids", "--engine");
+  CLI::App* scenarios = app.add_option_group("Scenario")->require_option(0, 1);
+  const auto add_scenario = [&](const char* flag, Scenario selected, std::string_view subject) {
+    scenarios->add_flag_callback(
+        flag, [&scenario, selected] { scenario = selected; },
+        fmt::format("Run only the scenario of {}, for every seed", subject));
+  };
+  add_scenario("--damage", RunDamageScenarios, "damaged objects");
+  add_scenario("--backup", RunBackupScenario, "backups");
+  add_scenario("--operation-ids", RunOperationIdScenario, "reused operation ids");
+  add_scenario("--engine", RunEngineScenario, "properties, sequences and TTLs");
+  add_scenario("--disk-cache", RunDiskCacheScenario, "the disk cache");
+  add_scenario("--transfers", RunTransferScenario, "renamed and exchanged namespaces");
+  add_scenario("--races", RunRaceScenarios, "stale reads, late references and late read-backs");
+  add_scenario("--unsafe-store", RunUnsafeTakeoverScenario, "a store that ignores conditions");
+  add_scenario("--zonal-slots", RunZonalSlotScenario, "contended slots of a zonal log");
+  scenarios
+      ->add_option("--features", feature_names,
+                   "Run only the main scenario, for the seeds that draw all of these features")
+      ->delimiter(',')
+      ->check(CLI::IsMember(ListFeatureNames()));
   app.add_flag("--counters", prints_counters, "Print every counter");
   app.add_option("--jobs", options.job_count, "Number of worker processes")
       ->check(CLI::Range(size_t{1}, kMaxJobCount))
@@ -180,6 +190,10 @@ int RunProgram(int argc, char** argv) {
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   CLI11_PARSE(app, argc, argv);
+  if (!feature_names.empty()) {
+    scenario = RunSimulation;
+    std::erase_if(seeds, [&](uint64_t each) { return !HasFeatures(each, feature_names); });
+  }
 
   spdlog::stdout_logger_mt(kLoggerName);  // Keeps the warnings in order with the trace.
   spdlog::set_level(is_tracing ? spdlog::level::trace : spdlog::level::off);

@@ -22,6 +22,11 @@ struct NamespaceModel {
     VersionMap versions = {};
   };
 
+  struct RunMove {
+    int64_t logged_ns = 0;
+    uint64_t time_ms = 0;  // By the wall clock of the transaction.
+  };
+
   std::map<std::string, pb::Part> parts;  // Only those of a shard have current locations.
   std::vector<State> states = {State()};  // The last is current.
   std::set<uint64_t> version_indexes;
@@ -34,6 +39,7 @@ struct NamespaceModel {
   std::map<std::string, int64_t> receipt_run_end_times_ns;
   std::map<std::string, pb::Part> dropped_parts;  // Not yet purged.
   std::set<std::string> moved_versions;           // Those that have left the shard in a run.
+  std::vector<RunMove> run_moves;                 // The changes with which they have left.
 
   // Only for a namespace. By version: the wall clock of the leader that appended its removal, and
   // of those that moved it to another shard.

@@ -40,7 +40,7 @@ class RecoveryCheck {
                             &RecoveryCheck::ReadOnEveryNode, &RecoveryCheck::ResumePausedCollector,
                             &RecoveryCheck::EraseGarbage, &RecoveryCheck::DropNamespaces}) {
       (this->*step)();
-      if (!RunUntil([&] { return task_count_ == 0; }, 10 * kCallTimeout, "a call never ends")) {
+      if (!WaitForTasks()) {
         return;
       }
     }
@@ -53,6 +53,10 @@ class RecoveryCheck {
     const bool is_done = context_.cluster.scheduler().RunUntil(
         [&] { return !reporter_.violations().empty() || predicate(); }, timeout);
     return reporter_.Check(is_done, "liveness: {}", failure) && reporter_.violations().empty();
+  }
+
+  bool WaitForTasks() {
+    return RunUntil([&] { return task_count_ == 0; }, 10 * kCallTimeout, "a call never ends");
   }
 
   void Spawn(SimNode& node, Task<> task) {
@@ -187,8 +191,14 @@ class RecoveryCheck {
     if (context_.random.DrawBool(0.3)) {
       reporter_.Trace("erasing");
       SimNode& node = *context_.random.DrawElement(writers_);
-      Spawn(node, CheckErasure(context_, node));
+      do {
+        Spawn(node, Erase(node));
+      } while (WaitForTasks() && !is_erasure_checked_);
     }
+  }
+
+  Task<> Erase(SimNode& node) {
+    is_erasure_checked_ = co_await CheckErasure(context_, node, erasure_expectations_);
   }
 
   void DropNamespaces() {
@@ -216,6 +226,8 @@ class RecoveryCheck {
   std::list<Host>& hosts_;
   std::vector<SimNode*> writers_;
   size_t task_count_ = 0;
+  bool is_erasure_checked_ = false;
+  ErasureExpectations erasure_expectations_;
 };
 
 }  // namespace

@@ -19,11 +19,29 @@ void RunOracle::ObserveChange(const pb::Change& change) {
   for (const pb::Part& part : change.added()) {
     if (part.name().starts_with(kDecisionPrefix)) {
       ObserveDecision(part);
+      reporter_.Check(change.receipt().last_index() == 0,
+                      "S147: the receipt of a transaction with two phases has an index");
     }
   }
   if (change.has_catalog_edit()) {
     ObserveEdit(change);
   }
+  reporter_.Check(!change.has_receipt() || !IsResharding(change.namespace_name()),
+                  "S45: {} logs a receipt during a split or a join",
+                  FormatShardName(change.namespace_name()));
+}
+
+bool RunOracle::IsResharding(const std::string& shard_name) {
+  const auto& parts = shards_[shard_name].parts;
+  for (auto entry = parts.lower_bound(std::string(kIntentPrefix));
+       entry != parts.end() && entry->first.starts_with(kIntentPrefix); ++entry) {
+    pb::Intent intent;
+    ParseControlPart(*SerializePart(entry->second), intent);
+    if (intent.has_map()) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void RunOracle::ObserveEdit(const pb::Change& change) {
@@ -35,14 +53,11 @@ void RunOracle::ObserveEdit(const pb::Change& change) {
           std::ranges::count(edit.kept_names(), name) == 0) {
         stored_names_[change.namespace_name()].insert(name);
       }
-      if (name.starts_with(kIntentPrefix) && !change.is_relocation()) {
-        pb::Intent intent;
-        ParseControlPart(*SerializePart(part), intent);
-        reporter_.Check(!intent.has_map(), "S115: {} edits its runs during a split or a join",
-                        FormatShardName(change.namespace_name()));
-      }
     }
   }
+  reporter_.Check(change.is_relocation() || !IsResharding(change.namespace_name()),
+                  "S115: {} edits its runs during a split or a join",
+                  FormatShardName(change.namespace_name()));
 }
 
 void RunOracle::ObserveDecision(const pb::Part& part) {
@@ -84,6 +99,7 @@ void RunOracle::ObserveDecision(const pb::Part& part) {
 void RunOracle::MoveStoredParts(const pb::Change& change, std::vector<pb::Part> inherited) {
   NamespaceModel& shard = shards_[change.namespace_name()];
   std::set<std::string>& stored_names = stored_names_[change.namespace_name()];
+  const size_t part_count = shard.parts.size();
   std::erase_if(stored_names, [&](const std::string& name) {
     if (IsInternalName(name)) {
       return false;
@@ -94,6 +110,9 @@ void RunOracle::MoveStoredParts(const pb::Change& change, std::vector<pb::Part> 
     }
     return true;
   });
+  if (shard.parts.size() < part_count) {
+    shard.run_moves.push_back({reporter_.TakeTimestamp(), change.time_ms()});
+  }
   for (pb::Part& part : inherited) {
     reporter_.Trace("    inherited {}/{} {}", change.namespace_name(), part.name(),
                     FormatVersion(part.version()));

@@ -20,6 +20,8 @@ class RunOracle {
   void ObserveChange(const pb::Change& change);
 
  private:
+  // Returns true if the shard has the intent of a split or a join.
+  bool IsResharding(const std::string& shard_name);
   void ObserveEdit(const pb::Change& change);
   void ObserveDecision(const pb::Part& part);
   void MoveStoredParts(const pb::Change& change, std::vector<pb::Part> inherited);

@@ -145,8 +145,11 @@ NodeTuning DrawTuning(RandomSource& random) {
   if (random.DrawSize(1, 4) <= 2) {  // The inline limit stays at its minimum.
     tuning.admission.target_delayed_fraction = -1;
   }
-  if (random.DrawBool(0.3)) {  // The simulated links have no queues.
-    tuning.admission.min_path_state = deed::LinkState::kCongested;
+  if (random.DrawBool(0.3)) {  // The simulated links have no queues, so this forces packs.
+    tuning.admission.min_spare_headroom = 100;
+    tuning.admission.min_pack_delay = -60min;
+    tuning.admission.max_busy_inline_bytes = 0;
+    tuning.admission.max_busy_inline_merge_bytes = 0;
   }
   VarySize(random, tuning.admission.leader_requests_per_round, 1, 4);
   VarySize(random, tuning.admission.initial_credit_count, 1, 8);
@@ -158,6 +161,7 @@ NodeTuning DrawTuning(RandomSource& random) {
   VaryDuration(random, tuning.leader.release_delay, 1ms, 2s);
   VaryDuration(random, tuning.placement.planning_interval, 100ms, 1s);
   tuning.placement.min_uncongested_duration = random.DrawDuration(1ms, 2s);
+  tuning.placement.max_merge_delay = tuning.placement.min_uncongested_duration / 2;
   VaryDuration(random, tuning.placement.min_tenure, 100ms, 2s);
   VaryDuration(random, tuning.placement.slow_store_delay, 100ms, 1s);
   VaryDuration(random, tuning.placement.degraded_duration, 500ms, 5s);
@@ -425,6 +429,9 @@ Settings DrawSettings(RandomSource& random) {
   } else if (!has_collector_focus && !has_deposition_focus && settings.duration < 15s &&
              random.DrawBool(0.15)) {
     FocusOnRepeats(random, settings);
+  } else if (!has_collector_focus && settings.duration < 10s && settings.nodes.size() > 1 &&
+             random.DrawBool(0.12)) {
+    FocusOnMerges(random, settings);
   }
   if (random.DrawBool(0.2)) {
     AddZonalLogs(random, settings);

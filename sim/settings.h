@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -70,6 +71,18 @@ enum class FaultKind {
   kCount,
 };
 
+// The functions of focus.h.
+enum class Focus {
+  kBackgroundWork,
+  kClockJumps,
+  kCollectorRaces,
+  kDeposedNodes,
+  kMerges,
+  kRemoteCopies,
+  kRepeats,
+  kSteps,
+};
+
 struct WorkloadSettings {
   std::array<uint64_t, std::to_underlying(Action::kCount)> action_weights{};
   std::vector<std::string> namespace_names;
@@ -130,7 +143,13 @@ struct Settings {
   std::vector<NodeConfig> nodes;  // The first is a server that runs the collector.
   WorkloadSettings workload;
   FaultMix faults;
+  std::set<Focus> focuses;  // Those that have changed these settings.
 };
+
+// Returns the source of the settings of `seed`, and then of its workload and faults.
+inline RandomSource CreateRandomSource(uint64_t seed) {
+  return RandomSource(SeededRandom(~seed, 0));
+}
 
 Settings DrawSettings(RandomSource& random);
 

@@ -28,6 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--runs", type=int, default=3)
     add("--bin-directory", type=Path, default=BINARY_DIRECTORY, help="has deed and deed-emulator")
     add("--node-bin-directory", type=Path, help="has another version of deed for the node")
+    add("--node-cores", help="runs the nodes on these cores, such as 0-7")
     add("--node-arguments", type=shlex.split, default=[], help="further options")
     return parser.parse_args()
 
@@ -66,7 +67,8 @@ def main() -> None:
         options.bin_directory, has_tls_store=True, store_thread_count=options.store_threads
     ) as cluster:
         deed_path = (options.node_bin_directory or options.bin_directory) / "deed"
-        cluster.start_nodes(1, [deed_path, "node", *options.node_arguments])
+        prefix = ["taskset", "-c", options.node_cores] if options.node_cores else []
+        cluster.start_nodes(1, [*prefix, deed_path, "node", *options.node_arguments])
         (node,), address = cluster.processes["node"], cluster.node_urls[0].removeprefix("http://")
         headers = {"Authorization": "Bearer " + cluster.access.get_environment()["DEED_TOKEN"]}
         with contextlib.closing(http.client.HTTPConnection(address)) as connection:

@@ -36,6 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--workload", default="{}", help="JSON changes to the reference workload")
     add("--bin-directory", type=Path, default=BINARY_DIRECTORY, help="has deed and deed-emulator")
     add("--node-bin-directory", type=Path, help="has another version of deed for the nodes")
+    add("--node-cores", help="runs the nodes on these cores, such as 0-7")
     add("--node-arguments", type=shlex.split, default=[], help="further options")
     add("--faults", type=Path, help="JSON file of the emulator's faults, set before the load")
     add("--profile", type=Path, help="write the nodes' samples to this perf.data file")
@@ -95,7 +96,8 @@ def compute_latencies(path: Path, warmup_s: int) -> JsonObject:
 
 def measure_nodes(options: argparse.Namespace, cluster: LoopbackCluster) -> JsonObject:
     deed_path = (options.node_bin_directory or options.bin_directory) / "deed"
-    cluster.start_nodes(options.nodes, [deed_path, "node", *options.node_arguments])
+    prefix = ["taskset", "-c", options.node_cores] if options.node_cores else []
+    cluster.start_nodes(options.nodes, [*prefix, deed_path, "node", *options.node_arguments])
     if options.faults:
         faults = json.loads(options.faults.read_text())
         cluster.caller.configure_emulator(cluster.access.endpoint, "faults", faults)

@@ -136,4 +136,4 @@ class HostRun(ABC):
         with self.timeline.lock:
             self.summary["seconds"] = [second.encode_json() for second in self.timeline.seconds]
         text = json.dumps(self.summary, separators=(",", ":"))
-        (self.output_directory / SUMMARY_NAME).write_bytes(lzma.compress(text.encode(), preset=2))
+        (self.output_directory / SUMMARY_NAME).write_bytes(lzma.compress(text.encode(), preset=6))

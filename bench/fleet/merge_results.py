@@ -12,6 +12,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
 
+from backlog_figures import compute_backlog, compute_backlog_trend, format_backlog
 from event_figures import compute_event_figures
 from fleet_timeline import Measurements
 from host_run import SUMMARY_NAME
@@ -58,6 +59,8 @@ def merge_directories(directories: list[Path]) -> JsonObject:
         compute_event_figures(index, summaries, timeline, report["healthy"])
         for index in range(len(first["events"]))
     ]
+    report["backlog"] = compute_backlog(summaries, timeline)
+    report["backlog_trend"] = compute_backlog_trend(report["backlog"])
     report["timeline"] = [
         {"second": index} | compute_rates(second, 1) | compute_latencies(second)
         for index, second in enumerate(timeline)
@@ -86,6 +89,8 @@ def format_table(report: JsonObject) -> str:
         if any(name in column for column in columns)
     ]
     lines += format_stages(report["healthy"]["stages"])
+    lines += format_backlog(report["backlog"])
+    lines.append(f"backlog_trend: {report['backlog_trend']}")
     lines += [f"{name}: {report['healthy'].get(name)}" for name in ("node_hosts", "store_hosts")]
     lines.append(", ".join(f"{name} {report[name]}" for name in FAILURE_COUNTS + OTHER_COUNTS))
     return "\n".join(lines + report["errors"])

@@ -2,9 +2,11 @@
 
 import json
 import os
+import subprocess
 import time
 from pathlib import Path
 
+from backlog_figures import STATUS_FIELDS, STATUS_PREFIX
 from coordination import REQUEST_TIMEOUT_S
 from deed_processes import run_deed, wait_until
 from fleet_events import Event
@@ -17,6 +19,7 @@ from seeded_pool import SeededPool
 
 PROBE_CLIENT = "probe"
 SLOW_STORE_FACTOR = 30
+COLLECTOR_SAMPLE_INTERVAL_S = 2
 # The emulator's share of a host's memory, above which it spreads new keys over all shards.
 LOCAL_MEMORY_FRACTION = 0.7
 
@@ -51,6 +54,8 @@ class StoreHost(HostRun):
 
     def start_measurement(self) -> None:
         self.start_sampler(self._sample_emulator)
+        if self._shard_index == 0:
+            self.start_sampler(self._sample_collector)
 
     def run_event(self, event: Event) -> None:
         settings: object
@@ -99,6 +104,10 @@ class StoreHost(HostRun):
             if step == "create":
                 self._configure_emulator("synthetic-blobs", {})
         self.summary["seed_duration_s"] = round(time.monotonic() - start_time, 1)
+        # The seeded catalog and index are no garbage, and synthetic blobs take no space.
+        self.summary["seeded_overhead_bytes"] = self._get_statistics()["stored_bytes"]
+        if self.host == hosts[0]:
+            self.summary["seeded_overhead_bytes"] -= self._get_collector_status()["logical_bytes"]
 
     def _configure_emulator(self, name: str, settings: object) -> None:
         """Retries, because a retry storm of the nodes can delay this request too."""
@@ -119,4 +128,24 @@ class StoreHost(HostRun):
         for name in ("delete_key_count", "deleted_object_count", "uploaded_bytes"):
             totals[name] = statistics[name]
         totals = {f"emulator.{name}": total for name, total in totals.items()}
-        return [Sample(0, totals, {"emulator.stored_bytes": statistics["stored_bytes"]})]
+        gauges = {f"emulator.{name}": statistics[name] for name in ("object_count", "stored_bytes")}
+        blobs = statistics["prefixes"].get("pool/blobs/", {})
+        gauges["emulator.blob_count"] = blobs.get("object_count", 0)
+        return [Sample(0, totals, gauges)]
+
+    def _get_collector_status(self) -> JsonObject:
+        result = run_deed(
+            *("gc", "status", "--json"),
+            env=self._access.get_environment(PROBE_CLIENT),
+            executable=self.options.bin_directory / "deed",
+        )
+        return dict(json.loads(result.stdout))
+
+    def _sample_collector(self) -> list[Sample]:
+        if round(self.timeline.get_time_s()) % COLLECTOR_SAMPLE_INTERVAL_S != 0:
+            return []
+        try:
+            status = self._get_collector_status()
+        except (RuntimeError, subprocess.TimeoutExpired):  # An event can fail its requests.
+            return []
+        return [Sample(0, {}, {STATUS_PREFIX + name: status[name] for name in STATUS_FIELDS})]

@@ -1,129 +1,147 @@
-"""Times each call through HTTP and the CLI on the s3 latency model, at a usual and a tenfold size.
+#!/usr/bin/env python3
+"""Times every call through each interface, and prints a Markdown table of median milliseconds.
 
-Run it with PYTHONPATH=clients/python:scripts, after `./run build`. It prints a Markdown table.
+The calls go to a node that does not lead their tables, on the s3 latency model. Each size and
+interface has a new pool, and each sample new bytes.
 """
 
-import functools
+import argparse
+import io
 import json
 import os
-import signal
+import random
 import statistics
-import subprocess
+import sys
+import tarfile
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-from deed_processes import create_environment, run_deed
-from deedstore import Client, Clone, Committed, Rename
+sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
+sys.path.append(str(Path(__file__).resolve().parents[2] / "clients/python"))
 
-SAMPLE_COUNT = 15
-TABLE = "table"
+import interface_calls
+from deed_processes import BINARY_DIRECTORY, run_deed
+from deedstore import Client, Clone, Mutation, Put, SetProperties
+from interface_calls import OUTPUT, TABLE, Calls, Inputs, check_committed
 
-# The argument is a name that no other sample uses.
-Calls = dict[str, Callable[[str], object]]
-
-
-def time_call(call: Callable[[], object]) -> float:
-    start_time = time.monotonic()
-    call()
-    return (time.monotonic() - start_time) * 1000
+INTERFACES = ["library", "http", "python", "command", "embedded", "gateway"]
+CLONES_PER_COMMIT = 5000
 
 
-def check_committed(outcome: object) -> None:
-    if not isinstance(outcome, Committed):
-        raise RuntimeError(f"not committed: {outcome}")
+@dataclass(frozen=True)
+class Size:
+    file_count: int
+    part_bytes: int
+    table_part_count: int
+    batch_part_count: int
 
 
-def get_http_calls(client: Client, part: Path) -> Calls:
-    return {
-        "publish": lambda name: check_committed(client.publish(TABLE, name, part)),
-        "resolve": lambda name: client.resolve(TABLE, name),
-        "read": lambda name: client.read_part(client.resolve(TABLE, name)),
-        "list": lambda _: list(client.list_parts(TABLE)),
-        "clone": lambda name: check_committed(client.commit([Clone(TABLE, name, f"{name}c")])),
-        "rename": lambda name: check_committed(client.commit([Rename(TABLE, name, f"{name}r")])),
+SIZES = {"small": Size(7, 91_000, 37, 3), "large": Size(613, 41_000_000, 23_000, 700)}
+
+
+def create_inputs(directory: Path, size: Size, batch_names: list[str]) -> Inputs:
+    directory.mkdir()
+    weights = [random.Random(index).lognormvariate(0, 1.5) for index in range(size.file_count)]
+    paths = [f"spalte ä{index}.bin" for index in range(size.file_count)]
+    for path, weight in zip(paths, weights, strict=True):
+        (directory / path).write_bytes(os.urandom(int(size.part_bytes * weight / sum(weights))))
+    archive = io.BytesIO()
+    with tarfile.open(fileobj=archive, mode="w") as writer:
+        writer.add(directory, ".")
+    return Inputs(directory, archive.getvalue(), paths[0], batch_names)
+
+
+def create_tables(leader: Client, size: Size) -> list[str]:
+    """Returns the names of the batch, whose parts have bytes of their own."""
+    names = [f"batch/{os.urandom(6).hex()}" for _ in range(size.batch_part_count)]
+    puts: list[Mutation] = [Put(TABLE, name, {"data": os.urandom(3000)}) for name in names]
+    clones: list[Mutation] = [
+        Clone(TABLE, names[0], f"tag=ü{index % 31}/{os.urandom(9).hex()}")
+        for index in range(size.table_part_count - len(names))
+    ]
+    check_committed(leader.commit([SetProperties(OUTPUT)]))
+    check_committed(leader.commit(puts))
+    for start in range(0, len(clones), CLONES_PER_COMMIT):
+        check_committed(leader.commit(clones[start : start + CLONES_PER_COMMIT]))
+    return names
+
+
+def select_calls(interface: str, cluster: dict[str, Any]) -> Callable[[Inputs], Calls]:
+    env, node = cluster["env"], cluster["nodes"][1]
+    token = env.get("DEED_TOKEN", "")
+    client = Client(node["url"], token=token)
+    gateway_env = env | {
+        "AWS_ACCESS_KEY_ID": env["DEED_S3_ACCESS_KEY_ID"],
+        "AWS_SECRET_ACCESS_KEY": env["DEED_S3_SECRET_ACCESS_KEY"],
+        "AWS_ENDPOINT_URL": node["s3_url"],
     }
-
-
-def get_cli_calls(part: Path, *options: str | Path) -> Calls:
-    return {
-        "publish": lambda name: run_deed("publish", TABLE, name, part, *options),
-        "resolve": lambda name: run_deed("resolve", TABLE, name, *options),
-        "read": lambda name: run_deed("fetch", TABLE, name, part.with_name(name), *options),
-        "list": lambda _: run_deed("ls", TABLE, *options),
-        "clone": lambda name: run_deed("clone", TABLE, name, f"{name}c", *options),
-        "rename": lambda name: run_deed("rename", TABLE, name, f"{name}r", *options),
+    factories: dict[str, Callable[[Inputs], Calls]] = {
+        "http": lambda inputs: interface_calls.create_http_calls(inputs, node["url"], token),
+        "python": lambda inputs: interface_calls.create_python_calls(inputs, client),
+        "command": lambda inputs: interface_calls.create_command_calls(
+            inputs, env, "--node", node["url"]
+        ),
+        "embedded": lambda inputs: interface_calls.create_command_calls(inputs, env),
+        "gateway": lambda inputs: interface_calls.create_gateway_calls(inputs, gateway_env),
     }
+    return factories[interface]
 
 
-def time_calls(calls: Calls, name_prefix: str) -> dict[str, float]:
-    samples: dict[str, list[float]] = {label: [] for label in calls}
-    for index in range(SAMPLE_COUNT):
-        for label, call in calls.items():
-            samples[label].append(time_call(functools.partial(call, f"{name_prefix}{index}")))
-    return {label: statistics.median(values) for label, values in samples.items()}
+def time_library(cluster: dict[str, Any], size: Size, sample_count: int) -> dict[str, float]:
+    arguments = [f"--parts={sample_count}", f"--files={size.file_count}", f"--namespace={TABLE}"]
+    arguments += [f"--part-bytes={size.part_bytes}"]
+    executable = BINARY_DIRECTORY / "deed-library-bench"
+    report = run_deed("calls", *arguments, env=cluster["env"], executable=executable).stdout
+    return {name.removesuffix("_p50_ms"): value for name, value in json.loads(report).items()}
 
 
-def time_restart(cluster_directory: Path, part: Path) -> float:
-    """Kills the leader, and returns the time until its next process has committed a part."""
-    node = json.loads((cluster_directory / "cluster.json").read_text())["nodes"][0]
-    os.kill(node["pid"], signal.SIGKILL)
-    time.sleep(0.2)  # Until its ports are free.
-    start_time = time.monotonic()
-    environment = create_environment(node["env"])
-    with subprocess.Popen(node["command"], env=environment, stdout=subprocess.PIPE) as process:
-        try:
-            assert process.stdout is not None
-            process.stdout.readline()
-            check_committed(Client([node["url"]]).publish(TABLE, "restarted", part))
-            return (time.monotonic() - start_time) * 1000
-        finally:
-            process.terminate()
-
-
-def measure_size(directory: Path, scale: int) -> dict[str, dict[str, float]]:
-    part, cluster_directory = directory / "part", directory / "cluster"
-    part.mkdir()
-    for index in range(10 * scale):
-        (part / f"column_{index}.bin").write_bytes(os.urandom(1024))
-    options = ("--dir", cluster_directory)
-    run_deed("cluster", "up", "--nodes", "2", "--in-memory", "--gc-interval", "2", *options)
+def time_interface(
+    directory: Path, interface: str, size: Size, sample_count: int
+) -> dict[str, float]:
+    run_deed("cluster", "up", "--nodes=2", "--in-memory", "--dir", directory / "cluster")
     try:
-        nodes = json.loads((cluster_directory / "cluster.json").read_text())["nodes"]
-        leader = Client([nodes[0]["url"]])
-        check_committed(leader.publish(TABLE, "source", part))
-        check_committed(
-            leader.commit([Clone(TABLE, "source", f"old{index}") for index in range(1000 * scale)])
-        )
-        return {
-            "HTTP": time_calls(get_http_calls(Client([nodes[1]["url"]]), part), "http"),
-            "CLI, `--node`": time_calls(get_cli_calls(part, "--node", nodes[1]["url"]), "remote"),
-            "CLI, embedded": time_calls(get_cli_calls(part, *options), "embedded")
-            | {
-                "gc run": time_call(lambda: run_deed("gc", "run", *options)),
-                "fsck": time_call(lambda: run_deed("fsck", "--verify-data", *options)),
-                "restart": time_restart(cluster_directory, part),
-            },
-        }
+        cluster = json.loads((directory / "cluster" / "cluster.json").read_text())
+        with Client(cluster["nodes"][0]["url"], token=cluster["env"].get("DEED_TOKEN")) as leader:
+            batch_names = create_tables(leader, size)
+        if interface == "library":
+            return time_library(cluster, size, sample_count)
+        create_calls = select_calls(interface, cluster)
+        samples_ms = defaultdict(list)
+        for index in range(sample_count):
+            inputs = create_inputs(directory / f"input{index}", size, batch_names)
+            for label, call in create_calls(inputs).items():
+                start_time = time.monotonic()
+                call(f"sample{index}")
+                samples_ms[label].append(1000 * (time.monotonic() - start_time))
+        return {label: statistics.median(values) for label, values in samples_ms.items()}
     finally:
-        run_deed("cluster", "down", *options)
+        run_deed("cluster", "down", "--dir", directory / "cluster")
 
 
 def main() -> None:
-    results = []
-    for scale in (1, 10):
-        with tempfile.TemporaryDirectory() as directory:
-            results.append(measure_size(Path(directory), scale))
-    usual, tenfold = results
-    print("| Call |", " | ".join(usual), "|")
-    print("|---" * (len(usual) + 1) + "|")
-    for label in usual["CLI, embedded"]:
-        cells = [
-            f"{times[label]:.0f} / {tenfold[interface][label]:.0f}" if label in times else ""
-            for interface, times in usual.items()
-        ]
-        print("|", label, "|", " | ".join(cells), "|")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=INTERFACES)
+    parser.add_argument("--sizes", nargs="+", choices=SIZES, default=list(SIZES))
+    parser.add_argument("--samples", type=int, default=5)
+    options = parser.parse_args()
+    cells: defaultdict[str, defaultdict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
+    for interface in options.interfaces:
+        for size_name in options.sizes:
+            with tempfile.TemporaryDirectory() as directory:
+                times_ms = time_interface(
+                    Path(directory), interface, SIZES[size_name], options.samples
+                )
+            for label, time_ms in times_ms.items():
+                cells[label][interface].append(f"{time_ms:,.0f}")
+    print(f"| {' / '.join(options.sizes)} |", " | ".join(options.interfaces), "|")
+    print("|---" * (len(options.interfaces) + 1) + "|")
+    for label, row in cells.items():
+        print("|", label, "|", " | ".join(" / ".join(row[key]) for key in options.interfaces), "|")
 
 
 if __name__ == "__main__":

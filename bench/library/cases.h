@@ -87,6 +87,9 @@ Result<Report> MeasureReader(const Settings& settings);
 // Times single calls on idle nodes, interleaved with bare store requests.
 Result<Report> MeasureIdleLatency(const Settings& settings);
 
+// Times every call, on the tables that bench/interfaces/time_interfaces.py has created.
+Result<Report> MeasureAllCalls(const Settings& settings);
+
 // Publishes large parts from one thread, then reads and compares them. Reports both rates beside
 // that of SHA-256 on one core.
 Result<Report> MeasureLargeParts(const Settings& settings);

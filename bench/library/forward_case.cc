@@ -139,9 +139,10 @@ class Writer {
 }  // namespace
 
 Result<Report> MeasureForwarding(const Settings& settings) {
-  const NodeOptions options{
+  NodeOptions options{
       .server_id = settings.server_id,
       .collector = {.interval = std::chrono::seconds(settings.collector_interval_s)}};
+  options.max_shard_count = 1;  // The case measures one leader.
   DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> opened_node, Node::Open(options));
   Node& leader = *opened_node.release();
   DEED_RETURN_IF_ERROR(

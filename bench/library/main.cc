@@ -15,7 +15,7 @@ int main(int argc, char** argv) {
       {"large", bench::MeasureLargeParts},    {"encode", bench::MeasureEncoder},
       {"idle", bench::MeasureIdleLatency},    {"query", bench::MeasureQuery},
       {"cached", bench::MeasureCachedRanges}, {"reader", bench::MeasureReader},
-      {"disk", bench::MeasureDiskScan}};
+      {"disk", bench::MeasureDiskScan},       {"calls", bench::MeasureAllCalls}};
   std::string case_name;
   bench::Settings settings;
   CLI::App app("Benchmarks an embedded node on the pool that DEED_POOL names");

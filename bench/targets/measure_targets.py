@@ -31,12 +31,14 @@ class Case(NamedTuple):
     workload: JsonObject
     node_arguments: tuple[str, ...] = ()
     bench_arguments: tuple[str, ...] = ()
+    store_thread_count: int | None = None
 
 
 SMALL_PARTS = read_workload("shared_table")
 CASES = {
     "reference": Case(32, 4267, {}),
     "brownout": Case(32, 4267, {}, bench_arguments=("--faults=brownout",)),
+    "saturated-store": Case(32, 4267, {}, store_thread_count=1),
     "one-table": Case(12, 1600, {"shared_table_fraction": 1}),
     "guarded-2400": Case(12, 2400, read_workload("guarded_inserts")),
     "guarded-8000": Case(12, 8000, read_workload("guarded_inserts")),
@@ -79,7 +81,9 @@ def parse_arguments() -> argparse.Namespace:
 
 def measure_case(options: argparse.Namespace, case: Case, version: str, seed: int) -> JsonObject:
     directory, *node_arguments = shlex.split(version)
-    with LoopbackCluster(options.bin_directory) as cluster:
+    with LoopbackCluster(
+        options.bin_directory, store_thread_count=case.store_thread_count
+    ) as cluster:
         # With the default retention, the garbage would not fit in the emulator's memory.
         node_arguments += ["--gc-retention=20", *case.node_arguments]
         cluster.start_nodes(

@@ -4,10 +4,10 @@
 #include <any>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
-#include <variant>
 
 namespace deed {
 
@@ -34,59 +34,93 @@ enum class StatusCode {
 // Returns the snake_case name of `code`, such as "invalid_argument".
 std::string_view GetCodeName(StatusCode code);
 
+// A success is passed through many layers, so it has no allocation and little code. The rest of an
+// error is behind a pointer, and the compiler is told that its functions are rarely called.
 class [[nodiscard]] Status {
  public:
   Status() = default;
-  Status(StatusCode code, std::string message) : code_(code), message_(std::move(message)) {}
+  [[gnu::cold, gnu::noinline]] Status(StatusCode code, std::string message)
+      : code_(code), description_(new Description{std::move(message), nullptr}) {}
+
+  Status(const Status& other)
+      : code_(other.code_), description_(other.description_ ? other.CopyDescription() : nullptr) {}
+  Status& operator=(const Status& other) { return *this = Status(other); }
+  Status(Status&&) noexcept = default;
+  Status& operator=(Status&&) noexcept = default;
+  ~Status() = default;
 
   bool ok() const { return code_ == StatusCode::kOk; }
   StatusCode code() const { return code_; }
-  const std::string& message() const { return message_; }
+  const std::string& message() const { return GetDescription().message; }
 
   // Returns the detail if it has the type `Detail`, and null otherwise.
   template <typename Detail>
   const Detail* GetDetail() const {
-    return std::any_cast<Detail>(detail_.get());
+    return description_ ? std::any_cast<Detail>(description_->detail.get()) : nullptr;
   }
 
   // Each returns a copy with one field replaced.
   Status WithDetail(std::any detail) const {
-    Status copy = *this;
-    copy.detail_ = std::make_shared<const std::any>(std::move(detail));
+    Status copy(code_, message());
+    copy.description_->detail = std::make_shared<const std::any>(std::move(detail));
     return copy;
   }
   Status WithMessage(std::string message) const {
     Status copy(code_, std::move(message));
-    copy.detail_ = detail_;
+    copy.description_->detail = GetDescription().detail;
     return copy;
   }
 
  private:
+  struct Description {
+    std::string message;
+    std::shared_ptr<const std::any> detail;
+  };
+  struct Deleter {
+    [[gnu::cold, gnu::noinline]] void operator()(Description* description) const {
+      delete description;
+    }
+  };
+
+  [[gnu::cold, gnu::noinline]] Description* CopyDescription() const {
+    return new Description(*description_);
+  }
+
+  [[gnu::noinline]] const Description& GetDescription() const {
+    // Never destroyed, because a node may run while the program exits.
+    static const Description* const kEmpty = new Description();
+    return description_ ? *description_ : *kEmpty;
+  }
+
   StatusCode code_ = StatusCode::kOk;
-  std::string message_;
-  std::shared_ptr<const std::any> detail_;
+  std::unique_ptr<Description, Deleter> description_;  // May be null.
 };
 
 // A value, or the Status that explains its absence. Dereferencing requires ok().
 template <typename T>
 class [[nodiscard]] Result {
  public:
-  Result(const T& value) : state_(value) {}           // NOLINT(google-explicit-constructor)
-  Result(T&& value) : state_(std::move(value)) {}     // NOLINT(google-explicit-constructor)
-  Result(Status error) : state_(std::move(error)) {}  // NOLINT(google-explicit-constructor)
+  Result(const T& value) : value_(std::in_place, value) {}  // NOLINT(google-explicit-constructor)
+  Result(T&& value)                                         // NOLINT(google-explicit-constructor)
+      : value_(std::in_place, std::move(value)) {}
+  Result(Status error) : error_(std::move(error)) {}  // NOLINT(google-explicit-constructor)
 
-  bool ok() const { return std::holds_alternative<T>(state_); }
-  Status status() const { return ok() ? Status() : std::get<Status>(state_); }
-  StatusCode code() const { return ok() ? StatusCode::kOk : std::get<Status>(state_).code(); }
+  bool ok() const { return value_.has_value(); }
+  Status status() const { return error_; }
+  StatusCode code() const { return error_.code(); }
 
-  T& operator*() & { return std::get<T>(state_); }
-  const T& operator*() const& { return std::get<T>(state_); }
-  T&& operator*() && { return std::get<T>(std::move(state_)); }
-  T* operator->() { return &std::get<T>(state_); }
-  const T* operator->() const { return &std::get<T>(state_); }
+  // NOLINTBEGIN(bugprone-unchecked-optional-access)
+  T& operator*() & { return value_.value(); }
+  const T& operator*() const& { return value_.value(); }
+  T&& operator*() && { return std::move(value_.value()); }
+  T* operator->() { return &value_.value(); }
+  const T* operator->() const { return &value_.value(); }
+  // NOLINTEND(bugprone-unchecked-optional-access)
 
  private:
-  std::variant<T, Status> state_;
+  // Moving these takes less code than moving a variant.
+  std::optional<T> value_;
+  Status error_;
 };
 
 // Receives the result of an asynchronous call, exactly once. It runs on the node's thread, so it

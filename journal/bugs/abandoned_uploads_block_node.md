@@ -23,8 +23,16 @@ That alone did not fix the reproduction, whose client had two more faults. One r
 | The pool keeps those connections apart from the idle ones | 35,561 | Requests wait for a connection in arrival order, so the backlog staged the uploads of all its transactions before it sent the first one. |
 | `deed bench` stages at most 2,048 uploads on a node | All | Nothing; no upload was displaced |
 
-**Still open.** The last row changed the workload, so the reproduction now sets `manages_uploads` to 0, which turns off the bound and the deletions. It then fails:
-39,382 of 80,057 parts committed and 40,514 operations were aborted, with no violation of safety. That is one run, at load averages of 30 to 42.
+The last row changed the workload, so the reproduction sets `manages_uploads` to 0, which turns off the bound and the deletions. That left two causes:
+
+| Change | Committed parts; aborted operations | Load average | What remained |
+|---|---|---|---|
+| None | 39,382; 40,514 | 30 to 42 | The first uploads of the backlog's transactions filled the limit of 10,000, with a few percent of the memory for uploads, and their second ones were refused. |
+| The limit is 100,000, and each upload counts with 2 KiB more. Its measured overhead is 0.8 to 1.8 KB. | 58,348; 19,375, and 79,530; 0 | 72 and 55 | Nodes held up to 22,881 uploads. The client's thread was saturated, with 51% in `GrantSlots`. |
+| `ReportOverdueExchanges` no longer uses `std::views::take`, which called the linear `size()` of the list of all running calls. | The reproduction passes, in one run. | 100 | |
+
+An upload now counts as at least 4 KiB instead, since the added 2 KiB refused the last of 16 uploads of 2 MiB that used to fit exactly.
+A client that fills the whole budget with the first uploads of its transactions still waits 30 s for their displacement.
 
 **Rejected, by reasoning.** A shorter idle timeout would also end the uploads of a node that has room. Releasing an upload when its connection closes would break clients
 that use one connection for each request.

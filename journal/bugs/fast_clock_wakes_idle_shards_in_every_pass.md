@@ -19,3 +19,15 @@ A pass takes a quarter of `receipt-retention`, which is six hours by default. So
 is behind does not delay the end of an undo period. A store whose own clock is hours ahead still causes these wakes.
 
 **Test.** `UnloadedRetentionTest.ClockThatIsAheadDoesNotWakeANamespaceInEveryPass`.
+
+**Seed 6098639, replayed.** It fails at commit 3e158511, where the collector never deletes a blob. The trace shows that the clock of `n2` jumps ahead by 5.9 hours at 7 s. The faults end at 22 s.
+The fix was applied to that commit behind a switch that takes effect at a given virtual time, so that the run is identical until then.
+
+| Fix in effect | Result | Virtual seconds | Shards woken | Partial rounds |
+|---|---|---|---|---|
+| Never | Fails, with the original digest | 3,280 | 744 | 209 of 209 |
+| From 49 s, when the wait for the collector begins | Passes | 165 | 17 | 11 of 27 |
+| From 23 s, or from the start | Passes | 195 | 16 | 14 of 30 |
+| Never, but with [the fix for short lists](short_garbage_lists_delay_erasure.md) | Fails, with the original digest | 3,280 | 744 | 209 of 209 |
+
+So the explanation is right. The cause was in the product, and it delayed deletions without losing anything.

@@ -6,7 +6,6 @@
 
 **Fix.** The check discards that trace and its checkpoint, and starts another, within the five tries that it has for a lost pin.
 
-**Open.** A transfer during each try still fails it: `tests/reproductions/fsck_starves_beside_transfers.py`. The counts are merged as they are traced, so one namespace cannot be traced again alone.
-A fence as in S85 would stop renames for the whole check, and needs write access. Neither was built.
+A transfer during each try [still failed it](fsck_starves_beside_transfers.md).
 
 **Test.** `tests/reproductions/fsck_fails_at_large_transfer.py`.

@@ -10,4 +10,6 @@ erasure lists as unconfirmed.
 
 **Fix.** Both places call `PermitsRepacking`.
 
-**Test.** `ErasureTest.PauseStopsTheRepackOfUnconfirmedObjects`.
+The [new evidence of erasures](../erasure.md) has since removed that repack and its list.
+
+**Test.** `ErasureTest.PauseStopsTheRepackOfARequest`.

@@ -22,9 +22,4 @@ A merge that removes its sources in a later transaction than it binds its output
 An independent tester found two more cases. The check skipped every name that a drop had covered since the state, so it missed a merge that was followed by a drop and its undo, and a transaction with a drop and a put.
 It now reads the feed for those names too, and a name stays a successor after its removal. Test: `ADropDoesNotHideTheSuccessorOfAPart`.
 
-Two cases remain, and the README lists them.
-
-| Case | Why no check is possible | Mitigation |
-|---|---|---|
-| The output and the removal are in two transactions, or in two namespaces | The log equals that of an insert and an unrelated removal, whose undo is the purpose of `--keep-existing` | Without that option, a restore refuses any target with other parts |
-| A drop has followed the state, and the feed has expired | Refusing would prevent the undo of a day-old drop beside new inserts. A lasting record would need the sources of each merge in its output. | The same |
+That still missed a merge of two transactions, so [a stricter check](restore_misses_merge_of_two_transactions.md) has replaced the feed.

@@ -10,6 +10,6 @@
 
 **Failed attempt.** With the whole reservation as the limit, the files of the largest accepted part were readable, but its resolve got 503. The reply needs the same overdraft.
 
-**Open.** The leader joins the files of a clone without that check, and a batch resolve reserves more than a single one: `tests/reproductions/small_node_cannot_read_extended_clone.py`.
+[Clones and batch resolves](small_node_cannot_read_extended_clone.md) were fixed later.
 
 **Test.** `tests/reproductions/small_node_accepts_part_that_it_cannot_read.py`.

@@ -23,6 +23,6 @@ Above three quarters of the limit less 96 MiB, it logs a refusal without reading
 | The sizes of the runs | They are compressed, and `content_bytes` counts file data. |
 | A check in the node that receives the call | Its limit may differ from the leader's, and it would reject the retry of a committed snapshot whose source has grown. |
 
-**Open.** The memory is not reserved, so snapshots at once add up: `tests/reproductions/concurrent_snapshots_exceed_memory_limit.py`.
+[Snapshots at once](concurrent_snapshots_exceed_memory_limit.md) were fixed later.
 
 **Test.** `tests/reproductions/snapshot_exceeds_memory_limit.py`.

@@ -11,6 +11,6 @@ So 175 partial rounds fold a backlog, and each writes up to 3,000 objects. About
 
 **Test.** None, since no behavior has changed. A seed with a longer backlog can still reach the guard.
 
-**A related seed, not fixed.** In seed 6098639 all 209 rounds were partial, so the collector deleted no garbage. A round there folds four checkpoints of a log, and one leader wrote
-about seven in each round, because idle shards were woken and unloaded in every pass of the waker. The likely reason is a clock that was six hours ahead, by which their entries were always due.
+**A related seed.** In seed 6098639 all 209 rounds were partial, so the collector deleted no garbage. A round there folds four checkpoints of a log, and one leader wrote
+about seven in each round, because idle shards were woken and unloaded in every pass of the waker. The reason was [a clock that was six hours ahead](fast_clock_wakes_idle_shards_in_every_pass.md), which has since been fixed.
 A default round folds four million entries.

@@ -51,8 +51,12 @@ class BackupScenario {
         destination_store_options_{.latency = kS3Latency, .seed = ~seed},
         reporter_(cluster_.scheduler(), is_tracing) {
     for (const PoolEnvironment* pool : {&source_, &destination_}) {
-      pool->server.SetObserver(
-          [this](const AppliedChange& change) { reporter_.AddToDigest(change.body); });
+      pool->server.SetObserver([this](const AppliedChange& change) {
+        reporter_.AddToDigest(change.body);
+        has_stored_transaction_ =
+            has_stored_transaction_ ||
+            (!change.is_delete && std::string(change.body).contains(R"("mutations")"));
+      });
     }
     DrawNodeSettings(cluster_.default_config());
   }
@@ -73,6 +77,9 @@ class BackupScenario {
     destination_.server.SetFaults({});
     scheduler_.RunFor(kRecoveryDelay);
     FinishProcesses();
+    if (random_.DrawBool(0.3)) {
+      RecoverAfterKilledRun();
+    }
     RecoverBesideRun();
     workload_.Stop();
     ExpectSuccess(writer);
@@ -379,6 +386,18 @@ class BackupScenario {
         }));
   }
 
+  // S103: the run may have stored only some transactions of its update.
+  void RecoverAfterKilledRun() {
+    scheduler_.RunFor(random_.DrawDuration(1s, 5s));
+    const CommandProcess& backup = StartBackup("", BackupMode::kSerial);
+    has_stored_transaction_ = false;
+    scheduler_.RunUntil([&] { return backup.has_exited() || has_stored_transaction_; });
+    scheduler_.RunFor(random_.DrawDuration(50ms, 500ms));
+    RemoveProcess(backup);
+    ExpectSuccess(StartProcess(kBackupOwnerPrefix, {&destination_}, CommitPendingTransactions));
+    ExpectSuccess(StartBackupCheck());
+  }
+
   // S161: the recovery may overtake a run at any step.
   void RecoverBesideRun() {
     scheduler_.RunFor(random_.DrawDuration(1s, 20s));
@@ -413,6 +432,7 @@ class BackupScenario {
     RemoveExitedProcesses();
   }
 
+  bool has_stored_transaction_ = false;  // An object with the JSON of a pending switch.
   RandomSource random_;
   Cluster cluster_;
   Scheduler& scheduler_ = cluster_.scheduler();

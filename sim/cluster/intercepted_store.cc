@@ -15,8 +15,10 @@ template <typename T>
 Task<Result<T>> InterceptedStore::Intercept(RequestInfo info, Task<Result<T>> request,
                                             TimePoint deadline) {
   const bool is_bulk = info.traffic_class == TrafficClass::kBulk;
+  Semaphore& other_connections =
+      info.traffic_class == TrafficClass::kLog ? log_connections_ : control_connections_;
   const auto connection =
-      co_await (is_bulk ? bulk_connections_ : control_connections_).Acquire(1, deadline);
+      co_await (is_bulk ? bulk_connections_ : other_connections).Acquire(1, deadline);
   if (!connection) {
     co_return MakeError(StatusCode::kUnavailable, "no connection for {} before the deadline",
                         info.key)

@@ -30,6 +30,7 @@ struct StoreEvent {
 struct ConnectionLimits {
   uint64_t control_count = UINT64_MAX;
   uint64_t bulk_count = UINT64_MAX;
+  uint64_t log_count = UINT64_MAX;
 };
 
 // Gives each store request a connection and charges its CPU time. Lets a test observe the request,
@@ -44,7 +45,8 @@ class InterceptedStore final : public ObjectStore {
         store_(store),
         limits_(limits),
         control_connections_(limits.control_count),
-        bulk_connections_(limits.bulk_count) {}
+        bulk_connections_(limits.bulk_count),
+        log_connections_(limits.log_count) {}
 
   void SetInterceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
 
@@ -84,6 +86,7 @@ class InterceptedStore final : public ObjectStore {
   const ConnectionLimits limits_;
   Semaphore control_connections_;
   Semaphore bulk_connections_;
+  Semaphore log_connections_;
   size_t in_flight_count_ = 0;
   Interceptor interceptor_;
 };

@@ -20,7 +20,12 @@ class LostEndScenario {
   LostEndScenario(uint64_t seed, bool is_tracing)
       : random_(SeededRandom(seed, 97)),
         cluster_({.latency = kS3Latency, .seed = seed}),
-        reporter_(cluster_.scheduler(), is_tracing) {}
+        reporter_(cluster_.scheduler(), is_tracing) {
+    TraceChanges(cluster_.server(), "store");
+    for (size_t index = 0; index < kZonalBucketCount; ++index) {
+      TraceChanges(cluster_.zonal_buckets().server(index), fmt::format("zonal bucket {}", index));
+    }
+  }
 
   SeedResult Run() {
     StartServers();
@@ -47,6 +52,13 @@ class LostEndScenario {
   static constexpr auto kTimeout = 10s;
   static constexpr Duration kGossipDuration = 30s;
   static constexpr Duration kIdleDuration = 3s;
+
+  void TraceChanges(ModelServer& server, std::string name) {
+    server.SetObserver([this, name = std::move(name)](const AppliedChange& change) {
+      reporter_.Trace("{} {} {} {} ({} bytes)", change.client, name,
+                      change.is_delete ? "deleted" : "wrote", change.key, change.body.size());
+    });
+  }
 
   // A checkpoint would show the loss too, so the servers write none.
   void StartServers() {
@@ -153,6 +165,9 @@ class LostEndScenario {
                           kTimeout);
     const Result<RepairReport>& report = process.Finish();
     if (reporter_.Check(report.ok(), "S31: the repair failed: {}", report.status().message())) {
+      for (const RepairAction& action : report->actions) {
+        reporter_.Trace("repair: {}: {}", action.object_key, action.description);
+      }
       reporter_.Check(std::ranges::count(report->losses, "table", &RepairLoss::namespace_name) > 0,
                       "{}: the repair lists no loss", GetRule());
       for (const FsckProblem& problem : report->remaining_problems) {

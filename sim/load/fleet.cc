@@ -97,8 +97,9 @@ NodeConfig Fleet::CreateConfig(size_t index) {
     config.address = fmt::format("machine{}:{}", GetMachine(index),
                                  servers_[index].start_count * size() + index);
   }
-  config.max_small_reply_bytes = uint64_t{256} << 10;                    // ExtentReader's default.
-  config.store_connections = {.control_count = 128, .bulk_count = 384};  // Those of the S3 client.
+  config.max_small_reply_bytes = uint64_t{256} << 10;  // ExtentReader's default.
+  // Those of the S3 client.
+  config.store_connections = {.control_count = 128, .bulk_count = 384, .log_count = 256};
   config.tuning.placement = parameters_.placement;
   config.tuning.leader.log.repeat_distance = parameters_.repeat_distance;
   SeededRandom random(parameters_.seed, UINT64_MAX);  // The same for all nodes.
@@ -132,6 +133,19 @@ Duration Fleet::DelayStoreEvent(Server& server, SimNode& node, const StoreEvent&
                               now;
   // Both round trips of a handshake wait in the link's queue, and so does the request.
   return std::max(server.stall_end_time - now, link_delay * (is_new ? 3 : 1));
+}
+
+// A request waits for the bytes of all earlier requests and replies.
+Duration Fleet::ReserveStoreTime(const StoreEvent& event) {
+  if (parameters_.store_mib_per_second == 0) {
+    return Duration::zero();
+  }
+  const TimePoint now = runtime_.GetTime();
+  const double size_mib =
+      static_cast<double>(event.body_bytes + kMessageOverheadBytes) / kBytesPerMib;
+  store_idle_time_ = std::max(store_idle_time_, now) +
+                     std::chrono::ceil<Duration>(size_mib / parameters_.store_mib_per_second * 1s);
+  return event.is_reply ? Duration::zero() : store_idle_time_ - now;
 }
 
 // Processor sharing: all threads of the machine slow down by one factor, those of its network too.
@@ -170,7 +184,12 @@ Task<> Fleet::StartNode(size_t index) {
     }
     node.store().SetInterceptor([this, index, &node](const StoreEvent& event) {
       meter_.RecordEvent(index, event, runtime_.GetTime());
-      return DelayStoreEvent(servers_[index], node, event);
+      if (parameters_.traces_store) {
+        fmt::print("{} node{} {} {} {} {}\n", runtime_.GetTime().time_since_epoch() / 1ms, index,
+                   kStoreMethodNames[std::to_underlying(event.method)], event.key, event.body_bytes,
+                   event.is_reply ? GetCodeName(event.code) : "sent");
+      }
+      return std::max(DelayStoreEvent(servers_[index], node, event), ReserveStoreTime(event));
     });
     if ((co_await SpawnFuture(node.tasks(), node.Start()).Take()).ok()) {
       servers_[index].node = &node;

@@ -187,6 +187,7 @@ class Fleet {
   NodeConfig CreateConfig(size_t index);
   // Returns the time for which the event waits.
   Duration DelayStoreEvent(Server& server, SimNode& node, const StoreEvent& event);
+  Duration ReserveStoreTime(const StoreEvent& event);
   Task<> ShareCores(size_t machine);
 
   const Parameters& parameters_;
@@ -196,6 +197,7 @@ class Fleet {
   Duration ended_node_cpu_time_{};
   std::map<size_t, double> stolen_fractions_;  // By machine.
   double opened_connection_count_ = 0;
+  TimePoint store_idle_time_;  // When the queue of Parameters::store_mib_per_second is empty.
   Cluster cluster_;
   SimRuntime runtime_{cluster_.scheduler()};
   TaskScope core_schedulers_{runtime_};

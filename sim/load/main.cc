@@ -137,6 +137,7 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
       "--cold-start",
       [&parameters] {
         parameters.placement.min_uncongested_duration = PlacementTuning().min_uncongested_duration;
+        parameters.placement.max_merge_delay = PlacementTuning().max_merge_delay;
       },
       "Nodes wait as long as real ones before they merge logs, instead of 2 s");
   app.add_option("--repeat-distance", parameters.repeat_distance, "0 repeats no segments")
@@ -149,6 +150,9 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
   app.add_option_function<uint64_t>(
       "--connection-mib", [&latency](uint64_t mib) { latency.bytes_per_second = mib << 20; },
       "MiB/s of one store request");
+  app.add_option("--store-mib", parameters.store_mib_per_second,
+                 "If positive, the MiB/s of the whole store, whose requests share one queue")
+      ->check(CLI::Range(0.0, 1e6));
   app.add_option("--latency-correlation", latency.correlation, "Among the store requests of a node")
       ->check(CLI::Range(0.0, 1.0));
   app.add_flag("--late-visibility", parameters.store.has_late_visibility,
@@ -202,6 +206,8 @@ Arguments ParseArguments(const std::string& leading_options, std::vector<std::st
       ->check(CLI::Range(1, kMaxSeconds));
   app.add_option("--row-counters", arguments.timeline.counter_prefix,
                  "Each row also has the rates of the counters with this prefix");
+  app.add_flag("--trace-store", arguments.parameters.traces_store,
+               "Print each store request and reply: ms, node, method, key, bytes and result");
   app.add_flag("--check", arguments.checks_marks,
                "Exit with 1 if a target marked as met is missed");
   AddLoadOptions(app, arguments.parameters);

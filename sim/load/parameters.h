@@ -61,16 +61,18 @@ struct Parameters {
   double stolen_fraction = 0.4;
   int zone_latency_us = 500;
   // A scenario shows the steady state, which a real fleet reaches after a minute.
-  PlacementTuning placement{.min_uncongested_duration = 2s};
+  PlacementTuning placement{.min_uncongested_duration = 2s, .max_merge_delay = {}};
   uint32_t repeat_distance = LogOptions().repeat_distance;
   double flow_spread = 1;
   ShardingTuning sharding;
   StoreModelOptions store{.latency = kS3Latency};
+  double store_mib_per_second = 0;
   bool has_zonal_logs = false;
   bool allows_zonal_fallback = false;
   int zonal_flush_wait_ms = static_cast<int>(LogOptions().zonal_flush_wait / 1ms);
   CollectorOptions collector;
   PoolSettings pool_settings;
+  bool traces_store = false;
 
   std::string fault = "none";
   std::string victim = "shared";

@@ -1,25 +1,36 @@
-"""Breaks one protocol rule at a time, and checks that deed-sim detects each change."""
+"""Breaks one protocol rule at a time, and checks that the simulator or a unit test detects it."""
 
 import argparse
 import os
-import queue
 import re
 import subprocess
 import sys
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
-from pathlib import Path
+from dataclasses import dataclass, replace
+from enum import Enum
+from subprocess import CompletedProcess
 
-from mutant_list import REPOSITORY, Mutant, MutantError, apply_edits, read_mutants
+from mutant_builder import MUTANT_BUILD_DIRECTORY, build_programs
+from mutant_list import Mutant, MutantError, read_mutants
+from mutant_switches import ID_VARIABLE, get_mutant_id
 
-# Decodes any bytes. Only the binary files, which no build reads, have line ends that it changes.
-ENCODING = "latin-1"
-# An edit may leave a variable unused or a statement unreachable, and the build has -Werror.
-IGNORE_WARNINGS = '#pragma clang diagnostic ignored "-Weverything"\n#line 1\n'
-MAX_TREE_COUNT = 8
-# A failed DEED_CHECK counts only if no checker fires before this many seeds have crashed.
+# A failed DEED_CHECK is reported only if no checker fires before this many seeds have crashed.
 MAX_CRASH_COUNT = 30
+UNIT_TEST_TIMEOUT_S = 600
 FAILED_SEED = re.compile(r"^seed (\d+) failed: (.*)$", re.MULTILINE)
+
+
+class Verdict(Enum):
+    """The upper-case values fail the check."""
+
+    CAUGHT = "caught"
+    CRASHED = "crashed"
+    CAUGHT_BY_UNIT_TEST = "unit test"
+    REDUNDANT = "redundant"
+    SURVIVED = "SURVIVED"
+    NOT_REDUNDANT = "NOT REDUNDANT"
+    ERROR = "ERROR"
 
 
 @dataclass(frozen=True, order=True)
@@ -32,137 +43,107 @@ class Failure:
         return self.cause.startswith("the process ")
 
 
-class ScratchTree:
-    """A copy of the sources with its own build directory. It is reused between runs."""
+def get_program_name(mutant: Mutant) -> str:
+    return f"{mutant.unit_test.partition('.')[0]}_test" if mutant.unit_test else "deed-sim"
 
-    def __init__(self, root: Path, sources: dict[str, str]) -> None:
-        self.root = root
-        self.sources = sources
 
-    def build_simulator(self, changed_files: dict[str, str], output: Path, job_count: int) -> None:
-        self.write_sources(self.sources | changed_files)
-        if not (self.root / "build/release/build.ninja").exists():
-            self.run_build_step(["cmake", "--preset", "release"])
-        self.run_build_step(["ninja", "-C", "build/release", f"-j{job_count}", "deed-sim"])
-        self.run_build_step(["llvm-strip-19", "build/release/bin/deed-sim", "-o", str(output)])
+@dataclass(frozen=True)
+class Runner:
+    """Runs the program that must detect `mutant`."""
 
-    def write_sources(self, sources: dict[str, str]) -> None:
-        """Writes only the files that differ, so that ninja rebuilds only what depends on them."""
-        for path in self.root.rglob("*.cc"):  # The build compiles every such file that it finds.
-            name = str(path.relative_to(self.root))
-            if not name.startswith("build/") and name not in sources:
-                path.unlink()
-        for name, text in sources.items():
-            path = self.root / name
-            if not path.exists() or path.read_text(ENCODING) != text:
-                path.parent.mkdir(parents=True, exist_ok=True)
-                path.write_text(text, ENCODING)
+    mutant: Mutant
+    job_count: int
+    is_mutant_active: bool = True
 
-    def run_build_step(self, command: list[str]) -> None:
-        # These settings let all trees share their ccache entries.
-        environment = os.environ | {"CCACHE_BASEDIR": str(self.root), "CCACHE_NOHASHDIR": "1"}
-        step = subprocess.run(
-            command, cwd=self.root, env=environment, capture_output=True, text=True
+    def run_program(self, *options: str, timeout_s: int | None = None) -> CompletedProcess[str]:
+        mutant_id = get_mutant_id(self.mutant) if self.is_mutant_active else 0
+        return subprocess.run(
+            [MUTANT_BUILD_DIRECTORY / get_program_name(self.mutant), *options],
+            env=os.environ | {ID_VARIABLE: str(mutant_id), "AWS_EC2_METADATA_DISABLED": "true"},
+            capture_output=True,
+            text=True,
+            errors="replace",
+            timeout=timeout_s,
         )
-        if step.returncode != 0:
-            raise MutantError(f"{command[0]} failed:\n{(step.stdout + step.stderr)[-1500:]}")
+
+    def find_first_failure(self, seeds: range) -> Failure | None:
+        """Seeds start in order and all started seeds end, so `job_count` has no effect on it."""
+        if not seeds:
+            return None
+        options = [f"--seeds={seeds[0]}..{seeds[-1]}", f"--jobs={self.job_count}"]
+        run = self.run_program(*self.mutant.simulator_options.split(), *options, "--max-failures=1")
+        failures = [Failure(int(seed), cause) for seed, cause in FAILED_SEED.findall(run.stdout)]
+        if run.returncode != (1 if failures else 0):
+            raise MutantError(f"deed-sim exited with code {run.returncode}: {run.stderr[-1500:]}")
+        return min(failures, default=None)
+
+    def find_catch(self, seed_count: int) -> Failure | None:
+        """Returns the first failure that a checker reports, or else the first crash."""
+        crashes: list[Failure] = []
+        while len(crashes) < MAX_CRASH_COUNT:
+            first_seed = crashes[-1].seed + 1 if crashes else 1
+            failure = self.find_first_failure(range(first_seed, seed_count + 1))
+            if failure is None:
+                break
+            if not failure.is_crash:
+                return failure
+            crashes.append(failure)
+        return min(crashes, default=None)
+
+    def is_unit_test_passing(self) -> bool:
+        test_name = self.mutant.unit_test.partition(".")[2]
+        run = self.run_program(f"--gtest_filter={test_name}", timeout_s=UNIT_TEST_TIMEOUT_S)
+        if "[ RUN      ]" not in run.stdout:
+            raise MutantError(f"there is no test {self.mutant.unit_test}")
+        return run.returncode == 0
 
 
-def read_sources() -> dict[str, str]:
-    command = ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"]
-    names = subprocess.check_output(command, cwd=REPOSITORY, text=True)
-    paths = {name: REPOSITORY / name for name in names.split("\0")}
-    return {name: path.read_text(ENCODING) for name, path in paths.items() if path.is_file()}
-
-
-def build_simulators(mutants: list[Mutant], directory: Path, job_count: int) -> dict[str, str]:
-    """Builds `directory`/NAME for "unpatched" and each mutant. Returns the errors by name."""
-    sources = read_sources()
-    trees: queue.Queue[ScratchTree] = queue.Queue()
-    tree_count = min(job_count, MAX_TREE_COUNT, len(mutants))
-    for index in range(tree_count):
-        tree = ScratchTree(directory / f"tree-{index}", sources)
-        if index == 0:
-            tree.build_simulator({}, directory / "unpatched", job_count)
-        trees.put(tree)
-    errors: dict[str, str] = {}
-
-    def build_mutant(mutant: Mutant) -> None:
-        tree = trees.get()
-        try:
-            patched_files = apply_edits(mutant, sources)
-            changed_files = {name: IGNORE_WARNINGS + text for name, text in patched_files.items()}
-            tree.build_simulator(changed_files, directory / mutant.name, job_count // tree_count)
-        except MutantError as error:
-            errors[mutant.name] = str(error)
-        finally:
-            trees.put(tree)
-
-    with ThreadPoolExecutor(tree_count) as executor:
-        list(executor.map(build_mutant, mutants))
-    return errors
-
-
-def find_first_failure(program: Path, seeds: range, job_count: int) -> Failure | None:
-    """Seeds start in order and all started seeds end, so `job_count` does not affect the result."""
-    if not seeds:
-        return None
-    options = [f"--seeds={seeds[0]}..{seeds[-1]}", f"--jobs={job_count}", "--max-failures=1"]
-    run = subprocess.run([program, *options], capture_output=True, text=True, errors="replace")
-    failures = [Failure(int(seed), cause) for seed, cause in FAILED_SEED.findall(run.stdout)]
-    if run.returncode != (1 if failures else 0):
-        raise MutantError(f"{program} exited with code {run.returncode}: {run.stderr[-1500:]}")
-    return min(failures, default=None)
-
-
-def find_catch(program: Path, seed_count: int, job_count: int) -> Failure | None:
-    """Returns the first failure that a checker reports, or else the first crash."""
-    crashes: list[Failure] = []
-    while len(crashes) < MAX_CRASH_COUNT:
-        first_seed = crashes[-1].seed + 1 if crashes else 1
-        failure = find_first_failure(program, range(first_seed, seed_count + 1), job_count)
-        if failure is None:
-            break
-        if not failure.is_crash:
-            return failure
-        crashes.append(failure)
-    return min(crashes, default=None)
-
-
-def describe_result(mutant: Mutant, failure: Failure | None, seed_count: int) -> str:
+def check_with_simulator(runner: Runner, seed_count: int) -> tuple[Verdict, str]:
+    mutant = runner.mutant
+    failure = runner.find_catch(seed_count)
     if failure is None:
-        return f"{'redundant' if mutant.is_redundant else 'SURVIVED'}: {seed_count} seeds pass"
-    verdict = (
-        "NOT REDUNDANT" if mutant.is_redundant else "crashed" if failure.is_crash else "caught"
-    )
-    return f"{verdict}: seed {failure.seed}: {failure.cause[:150]}"
+        verdict = Verdict.REDUNDANT if mutant.is_redundant else Verdict.SURVIVED
+        return verdict, f"{mutant.simulator_options} seeds 1..{seed_count} pass".strip()
+    seeds = range(failure.seed, failure.seed + 1)
+    if other := replace(runner, is_mutant_active=False).find_first_failure(seeds):
+        raise MutantError(f"seed {other.seed} also fails without the mutant: {other.cause}")
+    verdict = Verdict.CRASHED if failure.is_crash else Verdict.CAUGHT
+    detail = f"{mutant.simulator_options} seed {failure.seed}: {failure.cause[:150]}".strip()
+    return Verdict.NOT_REDUNDANT if mutant.is_redundant else verdict, detail
+
+
+def check_with_unit_test(runner: Runner) -> tuple[Verdict, str]:
+    test_name = runner.mutant.unit_test
+    if not replace(runner, is_mutant_active=False).is_unit_test_passing():
+        raise MutantError(f"{test_name} also fails without the mutant")
+    if runner.is_unit_test_passing():
+        return Verdict.SURVIVED, f"{test_name} passes"
+    return Verdict.CAUGHT_BY_UNIT_TEST, f"{test_name} fails"
+
+
+def check_mutant(runner: Runner, options: argparse.Namespace) -> Verdict:
+    mutant = runner.mutant
+    try:
+        if mutant.unit_test:
+            verdict, detail = check_with_unit_test(runner)
+        else:
+            seed_count = options.redundant_seed_count if mutant.is_redundant else options.seed_count
+            verdict, detail = check_with_simulator(runner, seed_count)
+    except (MutantError, subprocess.TimeoutExpired) as error:
+        verdict, detail = Verdict.ERROR, str(error)
+    print(f"S{mutant.rule:<3} {mutant.name:42} {verdict.value}: {detail}\n", end="", flush=True)
+    return verdict
 
 
 def check_mutants(mutants: list[Mutant], options: argparse.Namespace) -> bool:
-    directory = REPOSITORY / "build/mutants"
-    directory.mkdir(parents=True, exist_ok=True)
-    print(f"building {len(mutants)} mutants in {directory}", flush=True)
-    errors = build_simulators(mutants, directory, options.job_count)
-    unexpected_names = list(errors)
-    last_seed = 0
-    for mutant in mutants:
-        if mutant.name in errors:
-            result = f"ERROR: {errors[mutant.name]}"
-        else:
-            seed_count = options.redundant_seed_count if mutant.is_redundant else options.seed_count
-            failure = find_catch(directory / mutant.name, seed_count, options.job_count)
-            last_seed = max(last_seed, failure.seed if failure else 0)
-            if (failure is None) != mutant.is_redundant:
-                unexpected_names.append(mutant.name)
-            result = describe_result(mutant, failure, seed_count)
-        print(f"S{mutant.rule:<2} {mutant.name:36} {result}", flush=True)
-
-    baseline_seeds = range(1, last_seed + 1)
-    if failure := find_first_failure(directory / "unpatched", baseline_seeds, options.job_count):
-        raise MutantError(f"the unpatched tree fails seed {failure.seed}: {failure.cause}")
-    print(f"the unpatched tree passes seeds 1..{last_seed}")
-    print(f"{len(mutants)} mutants, {len(unexpected_names)} unexpected", *unexpected_names)
-    return not unexpected_names
+    print(f"building {len(mutants)} mutants in {MUTANT_BUILD_DIRECTORY}", flush=True)
+    build_programs(mutants, sorted(set(map(get_program_name, mutants))), options.job_count)
+    runners = [Runner(mutant, max(1, options.job_count // len(mutants))) for mutant in mutants]
+    with ThreadPoolExecutor(options.job_count) as executor:
+        verdicts = list(executor.map(lambda runner: check_mutant(runner, options), runners))
+    counts = [f"{count} {verdict.value}" for verdict, count in Counter(verdicts).most_common()]
+    print(f"{len(mutants)} mutants: {', '.join(counts)}")
+    return not any(verdict.value.isupper() for verdict in verdicts)
 
 
 def parse_options() -> argparse.Namespace:

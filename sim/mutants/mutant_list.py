@@ -2,13 +2,18 @@
 
 Each table of a file is one mutant:
 
-  rule          the number of the rule of docs/protocol.md that it breaks
-  models        the MUTANT_* flags of the Spin models that it corresponds to, if any
-  is_redundant  true if it must survive; journal/mutation-check.md gives the reason
-  edits         tables with a `file`, an `old` text that occurs exactly once, and its `new` text
+  rule               the number of the rule of docs/protocol.md that it breaks
+  models             the MUTANT_* flags of the Spin models that it corresponds to, if any
+  simulator_options  the options of deed-sim that select the seeds or the scenario that reach it
+  unit_test          the ctest name of the test that must fail, if the simulator cannot catch it
+  is_redundant       true if it must survive
+  edits              tables with a `file`, an `old` text that occurs once, and its `new` text
+
+journal/mutation-check.md gives the reason for each `unit_test` and `is_redundant`.
 
 In `old`, any run of whitespace matches any other, so reformatting does not invalidate an edit.
-In `new`, $OLD stands for the matched text.
+In `new`, $OLD stands for the matched text. An edit may change only the body of a function, so its
+functions share any further state through the global `deed_mutant_state<TYPE>`.
 """
 
 import re
@@ -38,6 +43,8 @@ class Mutant:
     rule: int
     edits: list[Edit]
     models: tuple[str, ...] = ()
+    simulator_options: str = ""
+    unit_test: str = ""
     is_redundant: bool = False
 
 

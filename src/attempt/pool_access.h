@@ -7,7 +7,6 @@
 
 #include "attempt/pool_guard.h"
 #include "attempt/request_context.h"
-#include "attempt/store_delay.h"
 #include "attempt/wall_clocks.h"
 #include "flow/latency_tracker.h"
 #include "format/ids.h"
@@ -78,7 +77,6 @@ struct PoolAccess {
   RequestPolicy bulk_writes = {LatencyTracker(200ms)};
   RequestPolicy control_reads = {LatencyTracker(30ms)};
   RequestPolicy bulk_reads = {LatencyTracker(100ms)};
-  StoreDelay delay{};
   WallClocks clocks{runtime};
 };
 

@@ -43,7 +43,7 @@ class HedgedRead {
     Result<GetReply> result = co_await reply_.Take();
     is_answered_ = !IsTransient(result.code());
     if (is_answered_ && request_.traffic_class == TrafficClass::kControl) {
-      pool_.delay.RecordAnswer(start_time, runtime_.GetTime());
+      controller_.RecordControlDelay(runtime_.GetTime() - start_time);
     }
     if (is_answered_) {
       controller_.budget().RecordAnswer(result.ok() ? result->body.size() : 0);
@@ -119,7 +119,8 @@ class HedgedRead {
   RequestContext context_;
   Runtime& runtime_ = pool_.runtime;
   StoreController& controller_ = *pool_.controller;
-  RequestLimiter& limiter_ = controller_.SelectReadLimiter(request_.key, request_.traffic_class);
+  RequestLimiter& limiter_ =
+      controller_.SelectLimiter(controller_.reads(), request_.key, request_.traffic_class);
   RequestPolicy& policy_ = pool_.GetReadPolicy(request_.traffic_class);
   const size_t size_bytes_ = request_.range ? request_.range->length : 0;
   HedgeSchedule schedule_{policy_.latency.GetHedgeDelay(size_bytes_)};

@@ -16,12 +16,10 @@ constexpr Duration kMaxWaitStep = 1s;
 
 }  // namespace
 
-RequestLimiter::Request::Request(RequestLimiter& owner, Queue& parent, double request_cost,
-                                 TimePoint order_time)
-    : limiter(owner), queue(parent), cost(request_cost), first_try_time(order_time) {
+RequestLimiter::Request::Request(RequestLimiter& owner, Queue& queue, TimePoint order_time)
+    : limiter(owner), first_try_time(order_time) {
   if (queue.requests.empty()) {
     queue.virtual_time = std::max(queue.virtual_time, limiter.virtual_time_);
-    queue.total_cost = 0;
   }
   const auto is_later = [this](const Request& other) {
     return other.first_try_time > first_try_time;
@@ -30,22 +28,11 @@ RequestLimiter::Request::Request(RequestLimiter& owner, Queue& parent, double re
                             ? queue.requests.end()
                             : std::ranges::find_if(queue.requests, is_later),
                         *this);
-  queue.total_cost += cost;
 }
 
 RequestLimiter::Request::~Request() {
   unlink();
-  queue.total_cost -= cost;
   limiter.NotifyNextRequest();
-}
-
-Task<Result<Permit>> RequestLimiter::Acquire(Priority priority, TimePoint deadline, double cost) {
-  return WaitForPermit(priority, deadline, cost, kFirstTry);
-}
-
-Task<Result<Permit>> RequestLimiter::AcquireForRetry(Priority priority, TimePoint deadline,
-                                                     double cost, TimePoint first_try_time) {
-  return WaitForPermit(priority, deadline, cost, first_try_time);
 }
 
 Permit RequestLimiter::Borrow(Priority priority) {
@@ -100,37 +87,22 @@ Status RequestLimiter::MakeOverloadError() const {
       .WithDetail(ShedRequest());
 }
 
-Task<Result<Permit>> RequestLimiter::WaitForPermit(Priority priority, TimePoint deadline,
-                                                   double cost, TimePoint first_try_time) {
-  const bool is_log = priority == Priority::kLog;
-  cost *= is_log ? log_cost_factor_ : 1;
-  // A cheap request does not wait while an expensive one is being repaid.
-  const double min_balance = is_log ? log_cost_factor_ - 1 : 0;
-  const std::optional<double> limit = GetLimit();
-  if (!limit) {
+Task<Result<Permit>> RequestLimiter::Acquire(Priority priority, TimePoint deadline, double cost,
+                                             std::optional<TimePoint> first_try_time) {
+  cost *= priority == Priority::kLog ? log_cost_factor_ : 1;
+  if (!IsLimited()) {
     co_return Permit(*this, cost);
-  }
-  UpdateBalance();
-  const bool is_retry = first_try_time != kFirstTry;
-  const size_t index = std::to_underlying(priority);
-  const auto& waiters = queues_[index].requests;
-  if (is_retry && is_log && balance_ >= -1 &&
-      (waiters.empty() || waiters.front().first_try_time > first_try_time)) {
-    co_return GrantPermit(cost);
   }
   if (priority == Priority::kData) {
     deadline -= (deadline - runtime_.GetTime()) / 2;
-    if (!is_retry && EstimateDelay(priority, *limit) > deadline - runtime_.GetTime()) {
-      runtime_.Count<"attempt.requests_shed">();
-      co_return MakeOverloadError();
-    }
   }
-  Request request(*this, queues_[index], cost, first_try_time);
+  const size_t index = std::to_underlying(priority);
+  Queue& queue = queues_[index];
+  Request request(*this, queue, first_try_time.value_or(kFirstTry));
   while (true) {
     const TimePoint now = runtime_.GetTime();
-    const TimePoint permit_time = FindNextRequest() == &request
-                                      ? std::min(UpdateBalance(min_balance), now + kMaxWaitStep)
-                                      : kNoDeadline;
+    const TimePoint permit_time =
+        FindNextRequest() == &request ? std::min(UpdateBalance(), now + kMaxWaitStep) : kNoDeadline;
     if (permit_time <= now) {
       break;
     }
@@ -141,35 +113,24 @@ Task<Result<Permit>> RequestLimiter::WaitForPermit(Priority priority, TimePoint 
     controller_.RecordDelay(now);
     co_await request.changed.Wait(std::min(permit_time, deadline));
   }
-  virtual_time_ = request.queue.virtual_time;
-  request.queue.virtual_time += cost / kPriorityWeights[index];
+  virtual_time_ = queue.virtual_time;
+  queue.virtual_time += cost / kPriorityWeights[index];
   co_return GrantPermit(cost);
 }
 
-TimePoint RequestLimiter::UpdateBalance(double min_balance) {
+TimePoint RequestLimiter::UpdateBalance() {
   const TimePoint now = runtime_.GetTime();
   const double elapsed_s = (now - std::exchange(balance_time_, now)) / (1.0 * 1s);
   const std::optional<double> limit = controller_.GetLimit(now);
   balance_ =
       limit ? std::min(balance_ + (elapsed_s * *limit), std::max(1.0, kBurstSeconds * *limit)) : 0;
-  return !limit || balance_ >= min_balance
-             ? TimePoint::min()
-             : now + std::chrono::ceil<Duration>((min_balance - balance_) / *limit * 1s) + 1us;
+  return !limit || balance_ >= 0 ? TimePoint::min()
+                                 : now + std::chrono::ceil<Duration>(-balance_ / *limit * 1s) + 1us;
 }
 
 Permit RequestLimiter::GrantPermit(double cost) {
   balance_ -= cost;
   return Permit(*this, cost);
-}
-
-Duration RequestLimiter::EstimateDelay(Priority priority, double limit) const {
-  const size_t own_index = std::to_underlying(priority);
-  double total_weight = 0;
-  for (size_t index = 0; index < queues_.size(); ++index) {
-    total_weight += queues_[index].requests.empty() ? 0 : kPriorityWeights[index];
-  }
-  const double rate = limit * kPriorityWeights[own_index] / std::max(total_weight, 1.0);
-  return std::chrono::duration_cast<Duration>(queues_[own_index].total_cost / rate * 1s);
 }
 
 RequestLimiter::Request* RequestLimiter::FindNextRequest() {

@@ -27,16 +27,12 @@ class RequestLimiter {
       : runtime_(runtime),
         kind_(kind),
         log_cost_factor_(log_cost_factor),
-        controller_(idle_timeout, floor, /*weights_runs_by_cost=*/log_cost_factor < 1) {}
+        controller_(idle_timeout, floor) {}
 
-  // Does not suspend while the rate is unlimited. Fails with kOverloaded at `deadline`. A kData
-  // request waits for only half of its time, and fails at once if the queue is longer than that.
-  Task<Result<Permit>> Acquire(Priority priority, TimePoint deadline, double cost = 1);
-
-  // The same for a retry. Within a priority, retries go first, in the order of `first_try_time`. A
-  // kLog retry, for which all later segments wait, may borrow from the next permit.
-  Task<Result<Permit>> AcquireForRetry(Priority priority, TimePoint deadline, double cost,
-                                       TimePoint first_try_time);
+  // Does not suspend while the rate is unlimited. Fails with kOverloaded at `deadline`, or for
+  // kData after half of its time. Within a priority, retries go first, by their `first_try_time`.
+  Task<Result<Permit>> Acquire(Priority priority, TimePoint deadline, double cost = 1,
+                               std::optional<TimePoint> first_try_time = std::nullopt);
 
   // Returns a permit at once, for a request that belongs to one that has just got its own. The next
   // permits repay it.
@@ -67,30 +63,24 @@ class RequestLimiter {
   struct Queue;
 
   struct Request : boost::intrusive::list_base_hook<AutoUnlink> {
-    Request(RequestLimiter& owner, Queue& parent, double request_cost, TimePoint order_time);
+    Request(RequestLimiter& owner, Queue& queue, TimePoint order_time);
     Request(const Request&) = delete;
     Request& operator=(const Request&) = delete;
     ~Request();
 
     RequestLimiter& limiter;
-    Queue& queue;
-    const double cost;
     const TimePoint first_try_time;  // kFirstTry unless it is a retry.
     Condition changed;
   };
 
   struct Queue {
     boost::intrusive::list<Request, VariableTimeSize> requests;
-    double total_cost = 0;
     double virtual_time = 0;  // The queue with the least is served next (stride scheduling).
   };
 
-  Task<Result<Permit>> WaitForPermit(Priority priority, TimePoint deadline, double cost,
-                                     TimePoint first_try_time);
-  // Returns the earliest time at which the balance is at least `min_balance`.
-  TimePoint UpdateBalance(double min_balance = 0);
+  // Returns the earliest time at which the balance is not negative.
+  TimePoint UpdateBalance();
   Permit GrantPermit(double cost);
-  Duration EstimateDelay(Priority priority, double limit) const;
   Request* FindNextRequest();
   void NotifyNextRequest();
 

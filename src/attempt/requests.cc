@@ -35,10 +35,7 @@ Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
     co_return *std::move(permit);
   }
   const Priority priority = context.priority.value_or(pool.GetDefaultPriority(traffic_class));
-  co_return co_await (
-      first_try_time
-          ? limiter.AcquireForRetry(priority, context.deadline, pool.request_cost, *first_try_time)
-          : limiter.Acquire(priority, context.deadline, pool.request_cost));
+  co_return co_await limiter.Acquire(priority, context.deadline, pool.request_cost, first_try_time);
 }
 
 bool CanHedgeHelp(PoolAccess& pool) {
@@ -47,10 +44,9 @@ bool CanHedgeHelp(PoolAccess& pool) {
 }
 
 std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& limiter,
-                                            size_t size_bytes) {
+                                            size_t size_bytes, RedundancyBudget::Purpose purpose) {
   return !limiter.IsLimited() &&
-                 pool.controller->budget().TrySpend(pool.runtime.GetTime(),
-                                                    RedundancyBudget::Purpose::kHedge, size_bytes)
+                 pool.controller->budget().TrySpend(pool.runtime.GetTime(), purpose, size_bytes)
              ? limiter.TryAcquireSpare(pool.request_cost)
              : std::nullopt;
 }
@@ -90,7 +86,7 @@ Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit perm
   RecordReply(permit.limiter(), permit.cost(), reply.status());
   RecordAuthorization(pool, /*is_write=*/false, reply.status());
   if (IsAnswer(reply.code())) {
-    pool.controller->link().RecordRead(pool.runtime.GetTime() - start_time,
+    pool.controller->link().RecordRead(pool.runtime.GetTime(), pool.runtime.GetTime() - start_time,
                                        reply.ok() ? reply->body.size() : 0);
   }
   if (reply.ok() && reply->store_time_ms) {

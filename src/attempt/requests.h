@@ -27,8 +27,9 @@ bool CanHedgeHelp(PoolAccess& pool);
 
 // Returns a permit for a second copy of a request, if the budget allows it and the rate is
 // unlimited.
-std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& limiter,
-                                            size_t size_bytes);
+std::optional<Permit> TryAcquireHedgePermit(
+    PoolAccess& pool, RequestLimiter& limiter, size_t size_bytes,
+    RedundancyBudget::Purpose purpose = RedundancyBudget::Purpose::kHedge);
 
 // Some stores and proxies throttle with a 503 of any code. Unlike kOverloaded, such a reply may
 // also mean an outage, or follow a write that was applied, so it needs a read-back.

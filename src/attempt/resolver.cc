@@ -36,7 +36,7 @@ class Resolution {
                                      attempt_.request.key, error->message())};
     }
     if (traffic_class_ == TrafficClass::kControl) {
-      pool_.delay.RecordAnswer(start_time_, runtime_.GetTime());
+      controller_.RecordControlDelay(runtime_.GetTime() - start_time_);
     }
     // Twice, so that the copies in flight double with each round trip after an outage.
     controller_.budget().Refund(2 * overdue_count_, size_bytes_);
@@ -90,14 +90,13 @@ class Resolution {
 
   // The delay counts from the start, like the latencies from which it is derived.
   Task<> HedgeEarly() {
-    const TimePoint time =
-        start_time_ + policy_.latency.GetEarlyHedgeDelay(size_bytes_) + 2 * queue_delay_;
+    const TimePoint time = start_time_ + policy_.latency.GetEarlyHedgeDelay(size_bytes_);
     if (!co_await failed_.WaitUntil([this] { return has_new_failure_; },
                                     std::min(time, context_.deadline)) &&
         !transfers_.IsTransferring() && runtime_.GetTime() < context_.deadline &&
         !attempt_.is_repeated() && CanHedgeHelp(pool_)) {
       StartSpareReadBack();
-      if (TransmitSpareCopy()) {
+      if (TransmitSpareCopy(/*has_failed=*/false)) {
         runtime_.Count<"attempt.early_hedges">();
       }
     }
@@ -139,13 +138,16 @@ class Resolution {
     }
     if (needs_copy) {
       // If only the reply was lost, the read-back ends the resolution, and saves the upload.
-      co_await read_back_ended_.Wait(
-          std::min(context_.deadline, runtime_.GetTime() + hedge_schedule_.initial_delay()));
+      // After an outage it is slow, and uploads that did not wait for it would fill the link.
+      const Duration delay = std::max(
+          hedge_schedule_.initial_delay(),
+          controller_.IsRecovering() ? controller_.tuning().min_late_duration : Duration::zero());
+      co_await read_back_ended_.Wait(std::min(context_.deadline, runtime_.GetTime() + delay));
       if (outcome_.IsReady()) {
         co_return last_error_;
       }
       DEED_CO_RETURN_IF_ERROR(co_await TransmitWithPermit(start_time_));
-    } else if (!TransmitSpareCopy()) {
+    } else if (!TransmitSpareCopy(has_failed)) {
       co_return Status();
     }
     runtime_.Count<"attempt.retransmissions">();
@@ -184,8 +186,14 @@ class Resolution {
     co_return Status();
   }
 
-  bool TransmitSpareCopy() {
-    std::optional<Permit> permit = TryAcquireHedgePermit(pool_, SelectWriteLimiter(), size_bytes_);
+  // All later records wait for a failed segment, so hedges must not use up the budget for its
+  // retry.
+  bool TransmitSpareCopy(bool has_failed) {
+    const RedundancyBudget::Purpose purpose = has_failed && context_.priority == Priority::kLog
+                                                  ? RedundancyBudget::Purpose::kOverdueBulk
+                                                  : RedundancyBudget::Purpose::kHedge;
+    std::optional<Permit> permit =
+        TryAcquireHedgePermit(pool_, SelectWriteLimiter(), size_bytes_, purpose);
     if (!permit) {
       return false;
     }
@@ -222,9 +230,6 @@ class Resolution {
         reply.code() == StatusCode::kOverloaded || IsDefinitiveRejection(reply.status());
     if (is_rejected && --unrejected_copy_count_ > 0) {
       co_return;  // Another copy decides.
-    }
-    if (is_rejected && context_.priority == Priority::kLog && !rejected_segment_) {
-      rejected_segment_.emplace(*pool_.controller);
     }
     RecordError(reply.status());
     if (reply.code() == StatusCode::kPreconditionFailed) {
@@ -303,10 +308,10 @@ class Resolution {
   }
 
   RequestLimiter& SelectWriteLimiter() const {
-    return controller_.SelectWriteLimiter(attempt_.request.key, traffic_class_);
+    return controller_.SelectLimiter(controller_.writes(), attempt_.request.key, traffic_class_);
   }
   RequestLimiter& SelectReadLimiter() const {
-    return controller_.SelectReadLimiter(attempt_.request.key, traffic_class_);
+    return controller_.SelectLimiter(controller_.reads(), attempt_.request.key, traffic_class_);
   }
 
   void Finish(AttemptOutcome outcome) { outcome_.Set(std::move(outcome)); }
@@ -319,9 +324,7 @@ class Resolution {
   const size_t size_bytes_ = attempt_.request.body.size();
   RequestPolicy& policy_ = pool_.GetWritePolicy(traffic_class_);
   StoreController& controller_ = *pool_.controller;
-  const Duration queue_delay_ =
-      controller_.link().EstimateQueueDelay(runtime_.GetTime(), size_bytes_);
-  HedgeSchedule hedge_schedule_{policy_.latency.GetHedgeDelay(size_bytes_) + 2 * queue_delay_};
+  HedgeSchedule hedge_schedule_{policy_.latency.GetHedgeDelay(size_bytes_)};
   RetrySchedule retries_{pool_};
   TransferSet transfers_{pool_, traffic_class_, size_bytes_};
 
@@ -334,7 +337,6 @@ class Resolution {
   int rejection_count_ = 0;
   int absent_copy_count_ = 0;  // The overdue copies until a read-back last found no object.
   int overdue_count_ = 0;      // The overdue copies that the budget has paid for.
-  std::optional<StoreController::RejectedSegment> rejected_segment_;
   Status last_error_{StatusCode::kUnavailable, "no reply"};
   CorruptionDetector corruption_;
   bool has_new_failure_ = false;

@@ -15,17 +15,12 @@ constexpr Duration kRejectionLifetime = 60min;
 
 constexpr Duration kBudgetPollInterval = 100ms;
 // A pool has fewer key ranges, but the source of an import may have any keys.
-constexpr size_t kMaxKeyRangeCount = 256;
+constexpr size_t kMaxKeyRangeCount = 512;
 
 // Longer than any delay between two retries.
 constexpr Duration kErrorLifetime = 10s;
 
 }  // namespace
-
-Task<Permit> StoreController::AcquireSegmentPermit() {
-  co_await segment_resolved_.WaitUntil([this] { return rejected_segment_count_ < 2; });
-  co_return *co_await writes_.Acquire(Priority::kLog, kNoDeadline);
-}
 
 double StoreController::UpdateWriteCost(size_t size_bytes) {
   mean_write_bytes_ += (static_cast<double>(size_bytes) - mean_write_bytes_) / 4;
@@ -42,32 +37,19 @@ std::optional<size_t> StoreController::GetRejectedBodyBytes() const {
                                                      : std::nullopt;
 }
 
-RequestLimiter& StoreController::SelectReadLimiter(std::string_view key,
-                                                   TrafficClass traffic_class) {
-  return SelectLimiter(reads_, range_reads_, key, traffic_class);
-}
-
-RequestLimiter& StoreController::SelectWriteLimiter(std::string_view key,
-                                                    TrafficClass traffic_class) {
-  return SelectLimiter(writes_, range_writes_, key, traffic_class);
-}
-
 // A key range is the first directory of a key, with the first digit of the hash that follows it.
-RequestLimiter& StoreController::SelectLimiter(RequestLimiter& bucket, RangeLimiters& ranges,
-                                               std::string_view key, TrafficClass traffic_class) {
+RequestLimiter& StoreController::SelectLimiter(RequestLimiter& bucket, std::string_view key,
+                                               TrafficClass traffic_class) {
   const size_t slash_index = key.find('/');
   if (traffic_class != TrafficClass::kBulk || slash_index == std::string_view::npos ||
       bucket.IsLimited()) {
     return bucket;
   }
-  const std::string_view range = key.substr(0, slash_index + 2);
-  if (const auto entry = ranges.find(range); entry != ranges.end()) {
-    return entry->second;
+  const std::pair range(bucket.kind(), std::string(key.substr(0, slash_index + 2)));
+  if (range_limiters_.size() >= kMaxKeyRangeCount && !range_limiters_.contains(range)) {
+    return bucket;
   }
-  return ranges.size() < kMaxKeyRangeCount
-             ? ranges.try_emplace(std::string(range), runtime_, bucket.kind(), 5s, /*floor=*/4)
-                   .first->second
-             : bucket;
+  return range_limiters_.try_emplace(range, runtime_, bucket.kind(), 5s, /*floor=*/4).first->second;
 }
 
 Task<bool> StoreController::AcquireOverdueCopy(RedundancyBudget::Purpose purpose, size_t size_bytes,

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "attempt/download_monitor.h"
@@ -24,35 +25,14 @@ namespace deed {
 // takes a permit from one of its limiters.
 class StoreController {
  public:
-  // Exists from the rejection of a segment until its write is resolved.
-  class RejectedSegment {
-   public:
-    explicit RejectedSegment(StoreController& owner) : owner_(owner) {
-      ++owner_.rejected_segment_count_;
-    }
-    RejectedSegment(const RejectedSegment&) = delete;
-    RejectedSegment& operator=(const RejectedSegment&) = delete;
-    ~RejectedSegment() {
-      --owner_.rejected_segment_count_;
-      owner_.segment_resolved_.NotifyAll();
-    }
-
-   private:
-    StoreController& owner_;
-  };
-
   explicit StoreController(Runtime& runtime) : runtime_(runtime) {}
-
-  // Waits until the log may close a batch and send it. Closed batches cannot be merged, so it also
-  // waits while several of them are throttled. Does not suspend while the store is healthy.
-  Task<Permit> AcquireSegmentPermit();
 
   RequestLimiter& reads() { return reads_; }
   RequestLimiter& writes() { return writes_; }
   // A store limits each prefix separately. So a bulk request uses the limiter of its key range,
   // unless the other requests show that the whole bucket is limited.
-  RequestLimiter& SelectReadLimiter(std::string_view key, TrafficClass traffic_class);
-  RequestLimiter& SelectWriteLimiter(std::string_view key, TrafficClass traffic_class);
+  RequestLimiter& SelectLimiter(RequestLimiter& bucket, std::string_view key,
+                                TrafficClass traffic_class);
   // A deletion costs 1 per key.
   RequestLimiter& deletes() { return deletes_; }
 
@@ -71,6 +51,16 @@ class StoreController {
   RedundancyBudget& budget() { return budget_; }
   const FlowTuning& tuning() const { return tuning_; }
   void set_tuning(const FlowTuning& tuning) { tuning_ = tuning; }
+
+  // `delay` is the time until the store answered a control request, after any number of copies.
+  void RecordControlDelay(Duration delay) {
+    late_time_ = delay >= tuning_.min_late_duration ? runtime_.GetTime() : late_time_;
+  }
+  // Returns true after a late answer. Other nodes may still be writing the backlog of its cause.
+  bool IsRecovering() const { return late_time_ > runtime_.GetTime() - RecentDelay::kLifetime; }
+  // The age of the oldest request of the node's log, which the HealthMonitor samples.
+  Duration log_delay() const { return log_delay_; }
+  void set_log_delay(Duration delay) { log_delay_ = delay; }
 
   // Waits until the budget has paid for an overdue copy. Returns false at `deadline`.
   Task<bool> AcquireOverdueCopy(RedundancyBudget::Purpose purpose, size_t size_bytes,
@@ -103,29 +93,24 @@ class StoreController {
   std::vector<StoreLimit> DescribeLimits() const;
 
  private:
-  using RangeLimiters = std::map<std::string, RequestLimiter, std::less<>>;
-
-  RequestLimiter& SelectLimiter(RequestLimiter& bucket, RangeLimiters& ranges, std::string_view key,
-                                TrafficClass traffic_class);
-
   Runtime& runtime_;
   // A node needs a few reads a second to open a log or to find a leader.
   RequestLimiter reads_{runtime_, "reads", 5s, /*floor=*/4, /*log_cost_factor=*/0.125};
   RequestLimiter writes_{runtime_, "writes", 5s};
   // The limit outlasts the pause between two collector rounds.
   RequestLimiter deletes_{runtime_, "deletes", 10min};
-  RangeLimiters range_reads_;
-  RangeLimiters range_writes_;
+  // By their kind and key range.
+  std::map<std::pair<std::string_view, std::string>, RequestLimiter> range_limiters_;
 
   double mean_write_bytes_ = 0;
   size_t rejected_body_bytes_ = 0;
   TimePoint rejection_expiry_time_ = TimePoint::min();
-  int rejected_segment_count_ = 0;
-  Condition segment_resolved_;
 
   FlowTuning tuning_;
   LinkMonitor link_{tuning_};
   RedundancyBudget budget_{tuning_};
+  TimePoint late_time_ = TimePoint::min();
+  Duration log_delay_{};
 
   std::shared_ptr<DownloadMonitor> downloads_ = std::make_shared<DownloadMonitor>(runtime_);
   std::vector<std::weak_ptr<TransferProgress>> large_transfers_;

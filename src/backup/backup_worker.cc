@@ -36,6 +36,9 @@ Task<Result<Json>> BackupWorker::CompleteRun() {
         co_return *report;
       }
     }
+    if (has_leader || is_due) {  // A member without a source would delay the run.
+      DEED_CO_RETURN_IF_ERROR(co_await CheckSourceIsReachable(source_));
+    }
     if (roster.leader && has_leader) {
       DEED_CO_RETURN_IF_ERROR(co_await HelpLeader(*roster.leader));
     } else if (is_due) {
@@ -92,7 +95,7 @@ Task<Result<std::optional<Json>>> BackupWorker::LeadRun(std::optional<RunRoster:
   options_.adopts = false;  // A later run must not adopt the pool again after its recovery.
   TaskScope heartbeats(runtime_);
   heartbeats.Spawn(
-      SendHeartbeats(pool_, destination.process_id(), options_.sharing.worker_timeout));
+      SendHeartbeats(source_, pool_, destination.process_id(), options_.sharing.worker_timeout));
   const Result<Json> report =
       co_await UpdateDestination(source_, destination, options_, /*is_shared=*/true);
   // After a failure of this, another worker takes over once the heartbeats have stopped.
@@ -116,7 +119,7 @@ Task<Status> BackupWorker::HelpLeader(RunRoster::Leader leader) {
     co_return status.code() == StatusCode::kPreconditionFailed ? Status() : status;
   }
   TaskScope heartbeats(runtime_);
-  heartbeats.Spawn(SendHeartbeats(pool_, member_id, options_.sharing.worker_timeout));
+  heartbeats.Spawn(SendHeartbeats(source_, pool_, member_id, options_.sharing.worker_timeout));
   const Status status = co_await StageTasks(leader, member_id);
   DEED_CO_ASSIGN_OR_RETURN(const RunRoster roster, co_await ReadRoster(pool_));
   monitor_.Observe(roster);

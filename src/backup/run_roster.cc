@@ -104,12 +104,19 @@ std::vector<Mutation> CreateMemberRemoval(const std::string& member_id) {
           Drop{kBackupNamespace, GetTaskPrefix(member_id), /*is_permanent=*/true}};
 }
 
+Task<Status> CheckSourceIsReachable(const NodeClient& source) {
+  co_return (co_await source.ListNamespaces(kBackupNamespace)).status();
+}
+
 // It ignores errors, since the next heartbeat may succeed.
-Task<> SendHeartbeats(const NodeClient& pool, std::string member_id, Duration worker_timeout) {
+Task<> SendHeartbeats(const NodeClient& source, const NodeClient& pool, std::string member_id,
+                      Duration worker_timeout) {
   while (true) {
     co_await Sleep(pool.runtime(), worker_timeout / 5);
-    std::ignore = co_await pool.TryCommit(
-        {Require{kBackupNamespace, GetMemberName(member_id)}, CreateMemberPut(member_id)});
+    if ((co_await CheckSourceIsReachable(source)).ok()) {
+      std::ignore = co_await pool.TryCommit(
+          {Require{kBackupNamespace, GetMemberName(member_id)}, CreateMemberPut(member_id)});
+    }
   }
 }
 

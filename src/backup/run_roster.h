@@ -56,8 +56,12 @@ Task<Status> AddMember(const NodeClient& pool, const RunRoster::Leader& leader,
                        const std::string& member_id);
 // Returns the mutations that remove a member and its tasks.
 std::vector<Mutation> CreateMemberRemoval(const std::string& member_id);
-// Replaces the part of the member, while that exists, until it is cancelled.
-Task<> SendHeartbeats(const NodeClient& pool, std::string member_id, Duration worker_timeout);
+// Sends a request to the store of `source`, which other calls may avoid by asking a peer.
+Task<Status> CheckSourceIsReachable(const NodeClient& source);
+// Replaces the part of the member in `pool`, while that exists, until it is cancelled. It is silent
+// while `source` is unreachable, so that the others take the member's work.
+Task<> SendHeartbeats(const NodeClient& source, const NodeClient& pool, std::string member_id,
+                      Duration worker_timeout);
 
 std::string GetTaskPrefix(const std::string& member_id);
 Task<Result<Put>> CreateTask(const Destination& destination, std::string name,

@@ -11,13 +11,14 @@
 namespace deed {
 
 template <typename... Arguments>
-Status MakeError(StatusCode code, fmt::format_string<Arguments...> format,
-                 Arguments&&... arguments) {
+[[gnu::cold, gnu::noinline]] Status MakeError(StatusCode code,
+                                              fmt::format_string<Arguments...> format,
+                                              Arguments&&... arguments) {
   return {code, fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
 // Returns `error` with "context: " before its message.
-Status AddContext(const Status& error, std::string_view context);
+[[gnu::cold]] Status AddContext(const Status& error, std::string_view context);
 
 // Returns true if the same request may succeed later.
 inline bool IsTransient(StatusCode code) {
@@ -36,15 +37,15 @@ inline bool IsTransient(StatusCode code) {
 #define DEED_CONCATENATE(a, b) DEED_CONCATENATE_TOKENS(a, b)
 
 // NOLINTBEGIN(bugprone-macro-parentheses): the arguments are keywords and declarations.
-#define DEED_PROPAGATE_STATUS(return_keyword, ...)                     \
-  if (::deed::Status deed_status = (__VA_ARGS__); !deed_status.ok()) { \
-    return_keyword deed_status;                                        \
-  }                                                                    \
+#define DEED_PROPAGATE_STATUS(return_keyword, ...)                                  \
+  if (::deed::Status deed_status = (__VA_ARGS__); !deed_status.ok()) [[unlikely]] { \
+    return_keyword deed_status;                                                     \
+  }                                                                                 \
   static_assert(true)
 
 #define DEED_PROPAGATE_RESULT(return_keyword, result, target, ...) \
   auto result = (__VA_ARGS__);                                     \
-  if (!result.ok()) {                                              \
+  if (!result.ok()) [[unlikely]] {                                 \
     return_keyword result.status();                                \
   }                                                                \
   target = *std::move(result)

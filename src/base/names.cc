@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 
 #include <boost/locale/utf.hpp>
@@ -56,7 +57,7 @@ std::string QuoteText(std::string_view text) {
   const std::string_view prefix = text.substr(0, kMaxQuotedBytes);
   const std::string escaped = IsValidUtf8(prefix) ? absl::Utf8SafeCHexEscape(ToAbslView(prefix))
                                                   : absl::CHexEscape(ToAbslView(prefix));
-  return fmt::format("\"{}{}\"", escaped, prefix.size() < text.size() ? "..." : "");
+  return absl::StrCat("\"", escaped, prefix.size() < text.size() ? "...\"" : "\"");
 }
 
 }  // namespace deed

@@ -1,5 +1,7 @@
 #include "catalog/draft.h"
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/errors.h"
@@ -93,6 +95,11 @@ void Draft::MoveChangesTo(std::vector<Change>& changes, uint64_t time_ms, int ma
   last_index_ = std::max(last_index_, view_.last_index + 1);
   AppendPurges(changes, time_ms, max_part_count);
   changes.emplace_back(CreateChange(time_ms)).header.set_last_index(last_index_);
+  if (undo_ != nullptr) {
+    undo_->set_binds_names(std::ranges::any_of(
+        std::views::values(entries_),
+        [](const Entry& entry) { return entry.is_edited && entry.current != nullptr; }));
+  }
   changes.back().undo = std::move(undo_);
   for (const uint64_t digest : dropped_prefix_digests_) {
     changes.back().header.add_dropped_prefix_digests(digest);

@@ -15,6 +15,7 @@
 #include "catalog/properties.h"
 #include "catalog/purge_plan.h"
 #include "catalog/refusal.h"
+#include "catalog/resolved_size.h"
 #include "catalog/used_names.h"
 #include "catalog/work_budget.h"
 #include "deed/limits.h"
@@ -279,8 +280,28 @@ class Planner {
                                                              : pb::Receipt::INVALID_MANIFEST,
                      derived.status().message()};
     }
+    if (MaybeRefusal refusal = CheckResolvedSize(*derived)) {
+      return refusal;
+    }
     BindTarget(mutation, GetContentFields(*derived, span_buffer_), attributes, fields.ttl_ms);
     return std::nullopt;
+  }
+
+  // The encoder applies the same limit to an upload.
+  MaybeRefusal CheckResolvedSize(const pb::Content& content) const {
+    if (input_.max_resolved_bytes == UINT64_MAX) {
+      return std::nullopt;
+    }
+    const Result<pb::FileList> files = DecodeFiles(content);
+    DEED_CHECK(files.ok());
+    if (EstimateResolvedBytes(kMaxPartNameBytes, *files, content.spans_size()) <=
+        input_.max_resolved_bytes) {
+      return std::nullopt;
+    }
+    return Refusal{pb::Receipt::INVALID_MANIFEST,
+                   fmt::format("a resolve of the new part, which has {} files, needs more than the "
+                               "{} bytes that the memory-limit of its leader permits",
+                               files->files_size(), input_.max_resolved_bytes)};
   }
 
   MaybeRefusal ApplyConcatenate(const pb::Mutation& mutation) {
@@ -310,6 +331,9 @@ class Planner {
     const Result<pb::Content> joined = ConcatenateContents(contents);
     if (!joined.ok()) {
       return Refusal{pb::Receipt::INVALID_MANIFEST, joined.status().message()};
+    }
+    if (MaybeRefusal refusal = CheckResolvedSize(*joined)) {
+      return refusal;
     }
     BindTarget(mutation, GetContentFields(*joined, span_buffer_),
                parts.front()->GetFields().attributes, /*ttl_ms=*/0);

@@ -29,6 +29,7 @@ struct PlannerInput {
   bool exceeds_memory_limit = false;
   uint64_t time_ms = 0;
   int max_parts_per_change = 0;
+  uint64_t max_resolved_bytes = UINT64_MAX;  // Of a part whose files the planner joins.
   std::optional<uint64_t> prior_index = {};  // For the receipt.
   // Shared with a worker thread, which requires that it has no cache.
   std::shared_ptr<BlockSet> blocks = std::make_shared<BlockSet>();

@@ -4,11 +4,14 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
+#include <future>
 #include <system_error>
 #include <tuple>
+#include <vector>
 
 #include "base/errors.h"
 #include "base/names.h"
@@ -75,6 +78,25 @@ Status CopyPermissions(const fs::path& source, const fs::path& target) {
   std::ignore = chown(target.c_str(), status.st_uid, static_cast<gid_t>(-1));  // Only root may.
   const mode_t mode = status.st_mode & (has_group ? ALLPERMS : ALLPERMS & ~S_IRWXG);
   return chmod(target.c_str(), mode) == 0 ? Status() : MakeFileError("create", target, errno);
+}
+
+// Concurrent calls of fsync share the flushes of the journal and of the device.
+Status SyncPaths(const std::vector<fs::path>& paths) {
+  constexpr size_t kMaxThreadCount = 16;
+  const auto sync_share = [&](size_t first_index) -> Status {
+    for (size_t index = first_index; index < paths.size(); index += kMaxThreadCount) {
+      DEED_RETURN_IF_ERROR(SyncPath(paths[index], fsync));
+    }
+    return {};
+  };
+  std::vector<std::future<Status>> shares(std::min(paths.size(), kMaxThreadCount));
+  for (size_t index = 0; index < shares.size(); ++index) {
+    shares[index] = std::async(sync_share, index);  // Deferred if no thread can start.
+  }
+  for (std::future<Status>& share : shares) {
+    DEED_RETURN_IF_ERROR(share.get());
+  }
+  return {};
 }
 
 }  // namespace
@@ -181,13 +203,13 @@ Status DirectoryWriter::SyncContent() const {
   if (file_count_ > kMaxSeparateSyncCount) {
     return SyncPath(content_directory_, syncfs);
   }
+  std::vector<fs::path> paths = {content_directory_};
   std::error_code error;
   for (fs::recursive_directory_iterator entry(content_directory_, error);
        !error && entry != fs::end(entry); entry.increment(error)) {
-    DEED_RETURN_IF_ERROR(SyncPath(entry->path(), fsync));
+    paths.push_back(entry->path());
   }
-  return error ? MakeFileError("read", content_directory_, error.value())
-               : SyncPath(content_directory_, fsync);
+  return error ? MakeFileError("read", content_directory_, error.value()) : SyncPaths(paths);
 }
 
 }  // namespace deed

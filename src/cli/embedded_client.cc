@@ -9,6 +9,7 @@
 #include "cli/client.h"
 #include "cli/part_stream.h"
 #include "cli/upload_commit.h"
+#include "library/memory_plan.h"
 #include "library/server_host.h"
 #include "server/json_encoding.h"
 #include "server/part_writer_sink.h"
@@ -20,7 +21,7 @@
 namespace deed {
 namespace {
 
-// A read waits this long for the checks of the store, and then does without a leader.
+// A read waits this long for the store to accept a write, and then does without a leader.
 constexpr std::chrono::milliseconds kMaxWritableOpenTimeout{5000};
 
 template <typename T>
@@ -169,8 +170,9 @@ class EmbeddedClient final : public Client {
 };
 
 Result<std::unique_ptr<Client>> OpenClient(const NodeOptions& options,
-                                           std::chrono::milliseconds timeout) {
-  DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> node, Node::Open(options));
+                                           std::chrono::milliseconds timeout,
+                                           decltype(&Node::Open) open_node = Node::Open) {
+  DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> node, open_node(options));
   return std::unique_ptr<Client>(
       std::make_unique<EmbeddedClient>(std::move(node), options.mode, timeout));
 }
@@ -189,11 +191,12 @@ Result<std::unique_ptr<Client>> CreateEmbeddedReadClient(const CommonOptions& op
   node.peer_listen = "127.0.0.1:0";  // It leads nothing, so no node dials it.
   const auto deadline = std::chrono::steady_clock::now() + options.timeout;
   node.open_timeout = std::min(options.timeout - options.timeout / 2, kMaxWritableOpenTimeout);
-  if (Result<std::unique_ptr<Client>> client = OpenClient(node, options.timeout); client.ok()) {
+  if (Result<std::unique_ptr<Client>> client = OpenClient(node, options.timeout, OpenNodeForReads);
+      client.ok()) {
     return client;
   }
-  // The store may refuse the writes of its checks (S28), the bucket policy may hide the peer
-  // secret, or the format may be older. Any other cause fails this open too.
+  // The store may refuse writes, which an introduction to a leader needs, the bucket policy may
+  // hide the peer secret, or the format may be older. Any other cause fails this open too.
   node.mode = NodeMode::kReadOnly;
   node.open_timeout = std::max(node.open_timeout, std::chrono::ceil<std::chrono::milliseconds>(
                                                       deadline - std::chrono::steady_clock::now()));

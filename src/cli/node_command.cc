@@ -42,6 +42,7 @@ Result<ApiServerOptions> GetServerOptions(const NodeArguments& arguments,
                           .access = credentials.access};
   // Leaves half of the node's buffer to publishes, whatever clients have staged.
   server.uploads.max_bytes = memory.buffer_limit_bytes / 2;
+  server.uploads.min_counted_bytes = 4096;  // Twice the overhead of a part of ten files.
   server.http.max_connection_count = memory.ScaleDown(server.http.max_connection_count);
   if (credentials.certificate) {
     server.http.tls = arguments.credentials.tls;

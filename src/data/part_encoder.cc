@@ -4,7 +4,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
-#include "data/resolved_size.h"
+#include "catalog/resolved_size.h"
 #include "deed/limits.h"
 
 namespace deed {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 
+#include "catalog/resolved_size.h"
 #include "deed/part.h"
 #include "format/records.pb.h"
 
@@ -13,6 +14,15 @@ struct PartLocations {
   pb::FileList files;
   google::protobuf::RepeatedPtrField<pb::Span> spans;
 };
+
+// Omits the attributes.
+inline uint64_t EstimateResolvedBytes(const Part& part) {
+  if (part.locations == nullptr) {
+    return EstimateResolvedBytes({.file_count = part.files.size()});
+  }
+  return EstimateResolvedBytes(part.info.name.size(), part.locations->files,
+                               part.locations->spans.size());
+}
 
 // Returns null if there is no file at `path`.
 inline const pb::File* FindFile(const PartLocations& locations, const std::string& path) {

@@ -7,6 +7,7 @@
 #include "catalog/file_list.h"
 #include "catalog/lookup.h"
 #include "catalog/version.h"
+#include "data/part_locations.h"
 #include "deed/limits.h"
 #include "format/envelope.h"
 #include "format/shard_name.h"
@@ -15,8 +16,16 @@
 namespace deed {
 namespace {
 
-// An estimate of a decoded part and its JSON, relative to the stored manifest.
-constexpr uint64_t kDecodedManifestBytesFactor = 8;
+constexpr uint64_t kDecodedBytesFactor = 8;
+
+// Returns the memory of `decoded` and its JSON. The multiple of the manifest is the closer bound
+// for a small part. The other is the one by which the node has accepted the part, and omits
+// attributes.
+uint64_t EstimateBatchBytes(const SerializedPart& stored, const Part& decoded) {
+  return std::min(kDecodedBytesFactor * GetPlainBytes(stored),
+                  AddReplyBytes(EstimateResolvedBytes(decoded)) +
+                      kDecodedBytesFactor * stored.GetFields().attributes.size());
+}
 
 }  // namespace
 
@@ -81,6 +90,7 @@ Task<Result<ResolvedParts>> BatchResolver::TryResolveParts(const ResolveRequest&
   ResolvedParts parts(request.parts.size());
   size_t size_bytes = 0;
   size_t resolved_count = 0;
+  uint64_t memory_bytes = 0;
   const auto resolve = [&](size_t index) -> Task<Status> {
     DEED_CO_ASSIGN_OR_RETURN(
         const PartPointer part,
@@ -94,17 +104,21 @@ Task<Result<ResolvedParts>> BatchResolver::TryResolveParts(const ResolveRequest&
                           "the manifests exceed the limit of {} bytes; resolve fewer names at once",
                           kMaxResolvedManifestBytes);
     }
+    DEED_CO_ASSIGN_OR_RETURN(Part decoded,
+                             dependencies_.decoder.Decode(request.namespace_name, *part));
     ++resolved_count;
-    if (memory != nullptr && kDecodedManifestBytesFactor * size_bytes > memory->size() &&
-        !memory->TryResize(MemoryClass::kBulkReply, kDecodedManifestBytesFactor * size_bytes)) {
-      // The margin makes each repetition reserve a quarter more, at least.
-      const uint64_t expected_bytes = size_bytes * parts.size() / resolved_count * 5 / 4;
-      needed_bytes = kDecodedManifestBytesFactor *
-                     std::min<uint64_t>(expected_bytes, kMaxResolvedManifestBytes);
+    memory_bytes += EstimateBatchBytes(*part, decoded);
+    if (memory != nullptr && memory_bytes > memory->size() &&
+        !memory->TryResize(MemoryClass::kBulkReply, memory_bytes)) {
+      // The margin makes each repetition reserve a quarter more, up to what the limits permit.
+      const uint64_t max_bytes =
+          std::min(memory->account()->budget->GetMaxReservationBytes(MemoryClass::kBulkReply),
+                   kDecodedBytesFactor * kMaxResolvedManifestBytes);
+      needed_bytes = std::max(
+          memory_bytes, std::min(memory_bytes * parts.size() / resolved_count * 5 / 4, max_bytes));
       co_return MakeError(StatusCode::kOverloaded, "the parts need {} bytes", needed_bytes);
     }
-    DEED_CO_ASSIGN_OR_RETURN(parts[index],
-                             dependencies_.decoder.Decode(request.namespace_name, *part));
+    parts[index] = std::move(decoded);
     co_return Status();
   };
   DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, parts.size(), parts.size(), resolve));

@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "flow/link_state.h"
 #include "runtime/runtime.h"
 
 namespace deed {
@@ -42,8 +41,6 @@ struct FlowTuning {
   double target_log_fraction = 0.5;
   // The target of the time for which a segment waits for a full link to the store.
   Duration target_log_delay = 2s;
-  // Every path to a leader counts as at least this loaded, so that payloads use packs.
-  LinkState min_path_state = LinkState::kSpare;
 
   // --- LinkMonitor.
 
@@ -62,6 +59,11 @@ struct FlowTuning {
   // The link is congested while the slow writes outnumber the others by this count.
   int min_slow_write_count = 6;
   Duration large_write_lifetime = 5s;
+  // The store has a queue once this many small reads in a row, for this long, take this multiple
+  // of their usual median. In a brownout, some are still fast. See journal/saturated-store.md.
+  size_t min_queued_read_count = 24;
+  Duration min_store_queue_duration = 400ms;
+  double queued_read_factor = 2;
   // Only calls of this size show that the path to a leader is congested.
   size_t min_congesting_bytes = size_t{16} << 10;
   // Above this median delay of calls, nothing is hedged or repeated.
@@ -80,9 +82,7 @@ struct FlowTuning {
 
   // The redundant requests and bytes that one answered request or byte pays for.
   double redundant_fraction = 0.125;
-  // The bytes of copies that one segment pays for in addition, at the full headroom.
-  size_t max_headroom_bytes = size_t{4} << 20;
-  size_t max_balance_bytes = size_t{2} << 20;    // Repeated segments leave half of it.
+  size_t max_balance_bytes = size_t{2} << 20;
   size_t max_free_copy_bytes = size_t{4} << 10;  // Such a copy costs only its request.
   // The requests that hedges may take at once, and the further ones for overdue requests.
   double max_hedge_burst = 24;

@@ -1,8 +1,6 @@
 #include "flow/link_monitor.h"
 
 #include <algorithm>
-#include <cmath>
-#include <utility>
 
 namespace deed {
 
@@ -29,12 +27,7 @@ void LinkMonitor::RecordCall(TimePoint now, Path& path, Duration transit, size_t
 }
 
 void LinkMonitor::UpdateHeadroom(TimePoint now, Duration transit) {
-  if (now >= min_transit_expiry_time_) {
-    previous_min_transit_ = std::exchange(min_transit_, transit);
-    min_transit_expiry_time_ = now + tuning_.min_transit_lifetime;
-  }
-  min_transit_ = std::min(min_transit_, transit);
-  const Duration queue_delay = transit - std::min(min_transit_, previous_min_transit_);
+  const Duration queue_delay = transit - min_transit_.Record(now, transit);
   queue_delays_.Record(queue_delay, 0);
   if (queue_delays_.median() > tuning_.max_hedged_queue_delay) {
     queue_end_time_ = now + tuning_.queue_lifetime;
@@ -52,21 +45,25 @@ void LinkMonitor::RecordWrite(TimePoint now, Duration latency, size_t size_bytes
     small_writes_.Record(latency, size_bytes);
     return;
   }
-  const Duration base_latency = GetBaseLatency();
-  const Duration delay = latency - GetTransferTime(size_bytes) - base_latency;
-  const bool is_slow = delay > base_latency;
+  const bool is_slow = latency - GetTransferTime(size_bytes) > 2 * GetBaseLatency();
   slow_write_count_ =
       std::clamp(slow_write_count_ + (is_slow ? 1 : -1), 0, 2 * tuning_.min_slow_write_count);
-  if (is_slow) {
-    delay_seconds_per_byte_ =
-        std::lerp(delay_seconds_per_byte_, delay / ((1.0 * 1s) * size_bytes), 0.5);
-  }
   large_write_expiry_time_ = now + latency + tuning_.large_write_lifetime;
 }
 
-void LinkMonitor::RecordRead(Duration latency, size_t size_bytes) {
-  if (size_bytes < tuning_.min_large_request_bytes) {
-    small_reads_.Record(latency, size_bytes);
+void LinkMonitor::RecordRead(TimePoint now, Duration latency, size_t size_bytes) {
+  if (size_bytes >= tuning_.min_large_request_bytes) {
+    return;
+  }
+  small_reads_.Record(latency, size_bytes);
+  const Duration usual_latency =
+      std::max(usual_read_latency_.Record(now, small_reads_.median()), tuning_.min_base_latency);
+  if (latency <= tuning_.queued_read_factor * usual_latency) {
+    queued_read_count_ = 0;
+    fast_read_time_ = now;
+  } else if (++queued_read_count_ >= tuning_.min_queued_read_count &&
+             now >= fast_read_time_ + tuning_.min_store_queue_duration) {
+    queue_end_time_ = store_queue_end_time_ = now + tuning_.queue_lifetime;
   }
 }
 
@@ -83,7 +80,8 @@ LinkState LinkMonitor::GetPathState(TimePoint now, const Path* path) const {
     return LinkState::kCongested;
   }
   const LinkState state = GetState(now);
-  const bool is_queue_short = slowest_transit_.Get(now) < min_transit_ + tuning_.min_pack_delay;
+  const bool is_queue_short =
+      slowest_transit_.Get(now) < min_transit_.Get() + tuning_.min_pack_delay;
   return state == LinkState::kBusy && is_queue_short ? LinkState::kSpare : state;
 }
 
@@ -93,18 +91,17 @@ bool LinkMonitor::HasLongQueue(TimePoint now) const {
 }
 
 double LinkMonitor::GetHeadroom(TimePoint now) const {
-  return AreWritesSlow(now) || HasStandingQueue(now) ? 0 : GetTransitHeadroom(now);
+  // All nodes see the store's queue end together, so their repeats return gradually.
+  const double store_headroom =
+      tuning_.headroom_per_second * ((now - store_queue_end_time_) / (1.0 * 1s));
+  return AreWritesSlow(now) || HasStandingQueue(now)
+             ? 0
+             : std::min(store_headroom, GetTransitHeadroom(now));
 }
 
 // Small writes may be rare, so reads stand in for them. On S3 they take 0.4 times as long.
 Duration LinkMonitor::GetBaseLatency() const {
   return std::max({small_writes_.median(), 3 * small_reads_.median(), tuning_.min_base_latency});
-}
-
-Duration LinkMonitor::EstimateQueueDelay(TimePoint now, size_t size_bytes) const {
-  return AreWritesSlow(now)
-             ? std::chrono::ceil<Duration>(delay_seconds_per_byte_ * (1.0 * 1s) * size_bytes)
-             : Duration::zero();
 }
 
 bool LinkMonitor::AreWritesSlow(TimePoint now) const {

@@ -4,17 +4,23 @@
 
 #include "flow/flow_tuning.h"
 #include "flow/latency_tracker.h"
-#include "flow/link_state.h"
 #include "flow/recent_delay.h"
 #include "flow/standing_delay.h"
 
 namespace deed {
 
+// The queueing delay on a node's network link, in ascending order.
+enum class LinkState {
+  kSpare,      // Almost none. Bytes may be spent to lower the latency or the request count.
+  kBusy,       // Transfers delay each other, so optional bytes raise the latency.
+  kCongested,  // A standing queue: the link carries less than is offered.
+};
+
 // Derives the one congestion signal of a node from the latencies of its requests.
 //
-// The store's latency alone shows no queue, since a brownout raises it too. A short queue shows in
-// the round trips of small calls to peers, and a full link in large writes that are far slower than
-// small requests.
+// The store's median latency shows no queue, since a brownout raises it too. A short queue shows in
+// the round trips of small calls to peers, a full link in large writes that are far slower than
+// small requests, and a saturated store in small reads of which none is fast.
 class LinkMonitor {
  public:
   // What the calls to one peer have shown. The caller keeps it.
@@ -32,13 +38,14 @@ class LinkMonitor {
   // `transit` is the time of a call to a peer without the time that the peer took.
   void RecordCall(TimePoint now, Path& path, Duration transit, size_t size_bytes);
   void RecordWrite(TimePoint now, Duration latency, size_t size_bytes);
-  void RecordRead(Duration latency, size_t size_bytes);
+  void RecordRead(TimePoint now, Duration latency, size_t size_bytes);
 
   LinkState GetState(TimePoint now) const;
   // The same for a payload that crosses `path` too. A queue of a few milliseconds does not count,
   // since a pack would take longer. `path` is null for a local leader.
   LinkState GetPathState(TimePoint now, const Path* path) const;
-  // Returns true if most calls wait in a queue. A second copy of a request would only join it.
+  // Returns true if most calls or reads wait in a queue. A second copy of a request would only join
+  // it.
   bool HasStandingQueue(TimePoint now) const { return now < queue_end_time_; }
   // Returns true if that queue is longer than a store write, and not that of one slow callee.
   bool HasLongQueue(TimePoint now) const;
@@ -49,8 +56,6 @@ class LinkMonitor {
   double GetHeadroom(TimePoint now) const;
   // Returns the latency of a write that meets no queue.
   Duration GetBaseLatency() const;
-  // Returns the time that a congested link adds to a write of `size_bytes`.
-  Duration EstimateQueueDelay(TimePoint now, size_t size_bytes) const;
 
  private:
   void UpdateHeadroom(TimePoint now, Duration transit);
@@ -61,9 +66,7 @@ class LinkMonitor {
 
   double headroom_ = 1;  // At `decrease_time_`.
   TimePoint decrease_time_;
-  Duration min_transit_ = Duration::max() / 2;
-  Duration previous_min_transit_ = Duration::max() / 2;
-  TimePoint min_transit_expiry_time_ = TimePoint::min();
+  RecentMinimum min_transit_{tuning_.min_transit_lifetime};
 
   LatencyTracker queue_delays_{Duration::zero()};
   TimePoint queue_end_time_ = TimePoint::min();
@@ -73,8 +76,11 @@ class LinkMonitor {
 
   LatencyTracker small_reads_{30ms};
   LatencyTracker small_writes_{60ms};
+  RecentMinimum usual_read_latency_{tuning_.min_transit_lifetime};  // Of their medians.
+  TimePoint fast_read_time_;
+  size_t queued_read_count_ = 0;  // Since then.
+  TimePoint store_queue_end_time_ = TimePoint() - 1min;
   int slow_write_count_ = tuning_.min_slow_write_count / 2;
-  double delay_seconds_per_byte_ = 0;  // Of the recent slow writes.
   TimePoint large_write_expiry_time_ = TimePoint::min();
 };
 

@@ -154,7 +154,8 @@ void RateController::AdjustLimit(double cost, double throttled_fraction) {
     is_in_slow_start_ = throttled_run_ >= kLongThrottledRun;
   } else {
     throttled_run_ = 0;
-    accepted_run_ += std::min(target * (weights_runs_by_cost_ ? std::min(cost, 1.0) : 1), gain);
+    // Cheap requests must not start the probing for capacity sooner.
+    accepted_run_ += std::min(target * std::min(cost, 1.0), gain);
     is_in_slow_start_ = is_in_slow_start_ || accepted_run_ >= kConclusiveAcceptedRun;
     change *= std::max(1.0, std::pow(accepted_run_ / kLongAcceptedRun, 4));
     change = is_in_slow_start_ ? kSlowStartIncrease : std::min(change, kMaxProbingIncrease);

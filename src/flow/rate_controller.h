@@ -22,10 +22,8 @@ class RateController {
 
   // The limit is removed once it has delayed no request for `idle_timeout`, and is never below
   // `floor`. It rises with each reply, so it recovers slowly from a low floor.
-  // With `weights_runs_by_cost`, cheap requests do not start the probing for capacity sooner.
-  explicit RateController(Duration idle_timeout, double floor = kMinLimit,
-                          bool weights_runs_by_cost = false)
-      : idle_timeout_(idle_timeout), floor_(floor), weights_runs_by_cost_(weights_runs_by_cost) {}
+  explicit RateController(Duration idle_timeout, double floor = kMinLimit)
+      : idle_timeout_(idle_timeout), floor_(floor) {}
 
   // `throttled_fraction` is 0 or 1, except for a request with several keys.
   void RecordReply(TimePoint now, double cost, double throttled_fraction);
@@ -58,7 +56,6 @@ class RateController {
 
   const Duration idle_timeout_;
   const double floor_;
-  const bool weights_runs_by_cost_;
   double min_limit_ = floor_;
   double limit_ = floor_;
   std::optional<TimePoint> last_use_time_;  // Unset before the first limit.

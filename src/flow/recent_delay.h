@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/runtime.h"
 
@@ -24,6 +25,30 @@ class RecentDelay {
  private:
   Duration delay_{};
   TimePoint end_time_ = TimePoint::min();
+};
+
+// The shortest delay of the last one or two lifetimes.
+class RecentMinimum {
+ public:
+  explicit RecentMinimum(Duration lifetime) : lifetime_(lifetime) {}
+
+  // Returns the new minimum.
+  Duration Record(TimePoint now, Duration delay) {
+    if (now >= expiry_time_) {
+      previous_ = std::exchange(current_, delay);
+      expiry_time_ = now + lifetime_;
+    }
+    current_ = std::min(current_, delay);
+    return Get();
+  }
+
+  Duration Get() const { return std::min(current_, previous_); }
+
+ private:
+  Duration lifetime_;
+  Duration current_ = Duration::max() / 2;
+  Duration previous_ = Duration::max() / 2;
+  TimePoint expiry_time_ = TimePoint::min();
 };
 
 }  // namespace deed

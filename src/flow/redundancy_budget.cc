@@ -12,15 +12,6 @@ void RedundancyBudget::RecordAnswer(size_t size_bytes) {
                static_cast<double>(tuning_.max_balance_bytes));
 }
 
-size_t RedundancyBudget::GrantRepeatedBytes(size_t demand_bytes, double headroom) {
-  const auto spare_bytes = static_cast<double>(std::min(demand_bytes, GetSpareBytes(headroom)));
-  const double surplus_bytes =
-      headroom > 0 ? std::max(0.0, balance_bytes_ - GetHedgeReserveBytes()) : 0;
-  balance_bytes_ += spare_bytes;
-  // The headroom pays for `spare_bytes`, so an overdraft by hedges must not reduce them.
-  return static_cast<size_t>(spare_bytes + surplus_bytes);
-}
-
 bool RedundancyBudget::TrySpend(TimePoint now, Purpose purpose, size_t size_bytes) {
   const double expired_count =
       tuning_.overdue_copies_per_second * ((now - std::exchange(update_time_, now)) / (1.0 * 1s));

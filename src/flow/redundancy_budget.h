@@ -6,14 +6,14 @@
 
 namespace deed {
 
-// The one budget of a node for all that it sends twice: repeated segments, hedges and retries. Only
-// answered requests pay into it, so a slow or stalled store gets few further requests and bytes.
+// The one budget of a node for its hedges and retries. Only answered requests pay into it, so a
+// slow or stalled store gets few further requests and bytes.
 class RedundancyBudget {
  public:
   // In ascending precedence: each may still spend what the earlier ones have to leave.
   enum class Purpose {
     kHedge,           // The request is slow or has failed, and will become overdue without a copy.
-    kOverdueBulk,     // The request has probably been lost.
+    kOverdueBulk,     // The request has probably been lost, or is a segment that has failed.
     kOverdueControl,  // The same, so that a stalled prefix of blobs cannot block the log.
   };
 
@@ -21,14 +21,6 @@ class RedundancyBudget {
 
   // For a request that the store has answered.
   void RecordAnswer(size_t size_bytes);
-
-  // Returns the bytes of copies that a link with `headroom` pays for in one segment.
-  size_t GetSpareBytes(double headroom) const {
-    return static_cast<size_t>(headroom * static_cast<double>(tuning_.max_headroom_bytes));
-  }
-  // Returns the bytes of copies that a new segment may carry. It could use `demand_bytes`.
-  size_t GrantRepeatedBytes(size_t demand_bytes, double headroom);
-  void SpendRepeatedBytes(size_t size_bytes) { balance_bytes_ -= static_cast<double>(size_bytes); }
 
   // Returns true if one more copy of a request may be sent. The last copy may overdraw the budget,
   // so that small ones do not starve a large one.
@@ -39,10 +31,9 @@ class RedundancyBudget {
  private:
   // An outage pays no bytes in, so an overdue copy pays for its size in requests.
   double GetOverdueCost(size_t size_bytes) const;
-  double GetHedgeReserveBytes() const { return static_cast<double>(tuning_.max_balance_bytes) / 2; }
 
   const FlowTuning& tuning_;
-  double balance_bytes_ = GetHedgeReserveBytes();
+  double balance_bytes_ = static_cast<double>(tuning_.max_balance_bytes) / 2;
   double spent_request_count_ = 0;
   TimePoint update_time_;
 };

@@ -15,10 +15,8 @@ class StandingDelay {
   // Returns true if `delay` and all samples of the last interval exceed the target.
   bool RecordSample(Duration delay, TimePoint now) {
     excess_start_time_ = delay > target_ ? std::min(excess_start_time_, now) : kNoDeadline;
-    return IsStanding(now);
+    return excess_start_time_ <= now - interval_;
   }
-
-  bool IsStanding(TimePoint now) const { return excess_start_time_ <= now - interval_; }
 
  private:
   Duration target_;

@@ -1,5 +1,6 @@
 #include "format/ids.h"
 
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
@@ -43,7 +44,7 @@ std::pair<size_t, size_t> GetFieldSizes(ObjectId::Kind kind) {
 
 }  // namespace
 
-std::string LogId::ToString() const { return fmt::format("{:016x}", value); }
+std::string LogId::ToString() const { return absl::StrCat(absl::Hex(value, absl::kZeroPad16)); }
 
 ObjectId ObjectId::ForSegment(LogId log, uint64_t sequence) {
   return ObjectId(EncodeLogObject(Kind::kSegment, log, sequence));
@@ -109,13 +110,13 @@ std::string ObjectId::ToKey() const {
   const std::string second = EncodeHex(fields.substr(first_size));
   switch (kind()) {
     case Kind::kSegment:
-      return fmt::format("logs/{}/{}", first, second);
+      return absl::StrCat("logs/", first, "/", second);
     case Kind::kCheckpoint:
-      return fmt::format("logs/{}/checkpoints/{}", first, second);
+      return absl::StrCat("logs/", first, "/checkpoints/", second);
     case Kind::kPack:
-      return fmt::format("packs/{}/{}", second, first);
+      return absl::StrCat("packs/", second, "/", first);
     case Kind::kBlob:
-      return fmt::format("blobs/{}/{}", first, second);
+      return absl::StrCat("blobs/", first, "/", second);
   }
   return {};
 }

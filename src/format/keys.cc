@@ -1,5 +1,6 @@
 #include "format/keys.h"
 
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
@@ -33,7 +34,7 @@ std::string GetUnloadedDirectoryKey(uint32_t directory_index) {
   return fmt::format("{}{}", kUnloadedDirectoryPrefix, directory_index);
 }
 
-std::string GetHeadKey(LogId log) { return fmt::format("logs/{}/head", log.ToString()); }
+std::string GetHeadKey(LogId log) { return absl::StrCat("logs/", log.ToString(), "/head"); }
 
 std::string GetRegistrationKey(LogId log) { return kRegistrationDirectory + log.ToString(); }
 

@@ -198,7 +198,7 @@ Task<Result<FsckReport>> CheckPool(PoolAccess& pool, uint32_t member_shard_count
   co_await lease.Release();
   DEED_CO_RETURN_IF_ERROR(namespace_names.status());
   if (options.verify_data || context.repair_checks.HasSuspects()) {
-    DEED_CO_RETURN_IF_ERROR(co_await VerifyData(context, *namespace_names));
+    DEED_CO_RETURN_IF_ERROR(co_await VerifyData(context, *namespace_names, SweepScope::kPool));
   }
   DEED_CO_RETURN_IF_ERROR(IgnoreUnwritableState(co_await RecordDamagedBlobs(context)));
   co_return std::move(context.report);

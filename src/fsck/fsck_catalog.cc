@@ -97,9 +97,10 @@ FsckProblem DescribeDamagedCopy(const std::string& namespace_name, const std::st
           .namespace_name = namespace_name};
 }
 
-Task<Status> VerifyCatalogRuns(FsckContext& context, const NamespaceState& state,
-                               std::string namespace_name) {
-  const std::vector<CatalogRunPointer> runs = ListReferencedRuns(state);
+Task<Result<std::vector<FsckProblem>>> VerifyCatalogRuns(FsckContext& context,
+                                                         std::vector<CatalogRunPointer> runs,
+                                                         std::string namespace_name) {
+  std::vector<FsckProblem> problems;
   const auto verify_run = [&](size_t index) -> Task<Status> {
     for (int copy_index = 0; copy_index < runs[index]->copies_size(); ++copy_index) {
       const std::string key = GetCopyKey(*runs[index], copy_index);
@@ -109,13 +110,14 @@ Task<Status> VerifyCatalogRuns(FsckContext& context, const NamespaceState& state
       const Status status = co_await VerifyRunCopy(context, *runs[index], copy_index);
       DEED_CO_RETURN_IF_ERROR(context.IsDamage(status) ? Status() : status);
       if (status.code() == StatusCode::kCorrupt) {
-        context.AddProblem(DescribeDamagedCopy(namespace_name, key, status.message()));
+        problems.push_back(DescribeDamagedCopy(namespace_name, key, status.message()));
       }
     }
     co_return Status();
   };
-  co_return co_await RunInParallel(context.pool.runtime, runs.size(), kConcurrentCatalogRunCount,
-                                   verify_run);
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(context.pool.runtime, runs.size(),
+                                                 kConcurrentCatalogRunCount, verify_run));
+  co_return problems;
 }
 
 }  // namespace deed

@@ -33,8 +33,9 @@ Task<Status> VerifyRunCopy(FsckContext& context, const pb::CatalogRun& run, int 
 FsckProblem DescribeDamagedCopy(const std::string& namespace_name, const std::string& object_key,
                                 const std::string& cause);
 
-// Reports the corrupt copies of the runs of `state`. The trace reports those that are missing.
-Task<Status> VerifyCatalogRuns(FsckContext& context, const NamespaceState& state,
-                               std::string namespace_name);
+// Returns the corrupt copies of `runs`. The trace reports those that are missing.
+Task<Result<std::vector<FsckProblem>>> VerifyCatalogRuns(FsckContext& context,
+                                                         std::vector<CatalogRunPointer> runs,
+                                                         std::string namespace_name);
 
 }  // namespace deed

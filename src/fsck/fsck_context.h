@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <string_view>
@@ -64,6 +65,8 @@ struct FsckContext {
   bool is_merged_in_slices = false;
   PoolSurvey survey = {};
   FsckReport report = {};
+  // By namespace: the transfers of runs that the earlier tries have found in the logs.
+  std::map<std::string, uint64_t> transfer_counts = {};
 };
 
 }  // namespace deed

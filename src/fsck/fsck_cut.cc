@@ -2,8 +2,11 @@
 
 #include <vector>
 
+#include "attempt/listing.h"
 #include "attempt/register.h"
 #include "format/keys.h"
+#include "gc/index_root.h"
+#include "log/log_evidence.h"
 #include "log/members.h"
 
 namespace deed {
@@ -31,6 +34,33 @@ Task<Result<std::set<LogId>>> ReadRegisteredLogs(FsckContext& context) {
     logs.insert({member.log_id()});
   }
   co_return logs;
+}
+
+Task<Result<std::set<std::string>>> ListShardNames(FsckContext& context) {
+  std::set<std::string> names;
+  for (const std::string_view prefix : {std::string_view(), kBindingMarkerPrefix}) {
+    const auto add_name = [&](const ListedObject& listed) {
+      if (const std::optional<std::string> name =
+              ParseBindingKey(listed.key.substr(prefix.size()))) {
+        names.insert(*name);
+      }
+    };
+    DEED_CO_RETURN_IF_ERROR(co_await ListAllObjects(
+        context.pool, {.prefix = std::string(prefix) + GetBindingKeyPrefix("")}, add_name,
+        context.timeout));
+  }
+  co_return names;
+}
+
+Task<Result<SegmentPointer>> ReadFoldedSegment(FsckContext& context, LogId log, uint64_t sequence) {
+  const std::string key = ObjectId::ForSegment(log, sequence).ToKey();
+  const Result<SlotObject> slot =
+      co_await ReadSlot(context.pool, log, sequence, context.GetDeadline());
+  DEED_CO_RETURN_IF_ERROR(RequireExistence(slot.status(), key));
+  if (slot->segment == nullptr) {
+    co_return MakeError(StatusCode::kCorrupt, "{} is a seal below the floor of its log", key);
+  }
+  co_return slot->segment;
 }
 
 Task<Result<Cut>> ReadCurrentCut(FsckContext& context, Cut committed) {

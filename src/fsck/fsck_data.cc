@@ -22,13 +22,13 @@
 namespace deed {
 namespace {
 
-constexpr size_t kConcurrentNamespaceReadCount = 8;
 constexpr size_t kConcurrentPartCount = 32;
 constexpr size_t kConcurrentSpanCount = 8;
 // Bounds the bytes and the requests of data verification.
 constexpr uint64_t kReadLimitBytes = uint64_t{128} << 20;
 constexpr uint64_t kMinReadCostBytes = uint64_t{512} << 10;
 constexpr size_t kMaxRememberedSpanCount = size_t{1} << 20;
+constexpr size_t kMaxMissingIdCount = size_t{1} << 20;
 
 // Returns the files of `content`. Fails with kCorrupt unless they match its id and its size.
 Result<pb::FileList> VerifyManifest(const pb::Content& content) {
@@ -71,25 +71,55 @@ class DataVerifier {
     }
   }
 
-  Task<Status> VerifyNamespace(const std::string& name) {
-    ReplicaLoader loader(context_.pool, context_.tails, ShardId(name));
-    Status status = co_await loader.Refresh(context_.GetDeadline());
-    if (status.ok()) {
-      status = co_await VerifyReceiptRuns(context_, loader, name);
-    }
-    if (status.ok()) {
-      status = co_await VerifyCatalogRuns(context_, loader.state(), name);
-    }
+  Task<Status> VerifyNamespace(ReplicaLoader& loader, const std::string& name) {
+    DEED_CO_RETURN_IF_ERROR(co_await VerifyReceiptRuns(context_, loader, name));
+    DEED_CO_ASSIGN_OR_RETURN(
+        std::vector<FsckProblem> problems,
+        co_await VerifyCatalogRuns(context_, ListReferencedRuns(loader.state()), name));
+    ReportProblems(std::move(problems));
     const auto verify_parts = [&](std::vector<PartPointer> parts) -> Task<Status> {
       co_return co_await RunInParallel(
           context_.pool.runtime, parts.size(), kConcurrentPartCount,
           [&](size_t index) { return VerifyPart(loader, name, parts[index]); });
     };
-    if (status.ok()) {
-      status = co_await ScanShardParts(context_, loader, /*includes_dropped=*/false, verify_parts);
+    co_return co_await ScanShardParts(context_, loader, /*includes_dropped=*/false, verify_parts);
+  }
+
+  Task<Result<std::vector<FsckProblem>>> VerifyMoved(const MovedBatch& batch) {
+    DEED_CO_ASSIGN_OR_RETURN(std::vector<FsckProblem> problems,
+                             co_await VerifyCatalogRuns(context_, batch.runs, batch.shard_name));
+    const auto verify_part = [&](size_t index) -> Task<Status> {
+      const SerializedPart& part = *batch.parts[index];
+      if (const pb::Content content = part.DecodeContent(); IsSelected(content)) {
+        DEED_CO_ASSIGN_OR_RETURN(
+            const std::set<std::string> missing_ids,
+            co_await VerifyContent(content, LocatePart(batch.shard_name, part), problems));
+        RecordUnprovenLosses(missing_ids);
+      }
+      co_return Status();
+    };
+    DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(context_.pool.runtime, batch.parts.size(),
+                                                   kConcurrentPartCount, verify_part));
+    co_return problems;
+  }
+
+  // Searches for the parts that still need the missing objects, under whatever name they have now.
+  Task<Status> ReportUnprovenLosses(const std::vector<std::string>& namespace_names,
+                                    SweepScope scope) {
+    std::set<std::string> reported_keys;
+    for (const FsckProblem& problem : context_.report.problems) {
+      if (problem.kind == FsckProblemKind::kMissingObject) {
+        reported_keys.insert(problem.object_key);
+      }
     }
-    co_return context_.AddDamage(
-        status, {.kind = FsckProblemKind::kUnreadableNamespace, .namespace_name = name});
+    ObjectProblems::StoredProblems stored_problems;
+    ObjectProblems problems(context_, stored_problems);
+    for (const std::string& object_id : unproven_missing_ids_) {
+      if (!reported_keys.contains(GetObjectKey(object_id))) {
+        problems.Add(object_id, FsckProblemKind::kMissingObject, "the object does not exist");
+      }
+    }
+    co_return co_await problems.ReportWithParts(namespace_names, scope);
   }
 
  private:
@@ -97,6 +127,25 @@ class DataVerifier {
 
   static SpanKey GetSpanKey(const FsckProblem& problem) {
     return {problem.namespace_name, problem.part_name, problem.part_version, problem.object_key};
+  }
+
+  static FsckProblem LocatePart(const std::string& namespace_name, const SerializedPart& part) {
+    return {.namespace_name = namespace_name,
+            .part_name = std::string(part.name()),
+            .part_version = FormatVersion(part.version())};
+  }
+
+  void ReportProblems(std::vector<FsckProblem> problems) {
+    for (FsckProblem& problem : problems) {
+      context_.AddProblem(std::move(problem));
+    }
+  }
+
+  // The trace has found the objects that were lost before it, so the limit hides none of those.
+  void RecordUnprovenLosses(const std::set<std::string>& missing_ids) {
+    if (unproven_missing_ids_.size() + missing_ids.size() <= kMaxMissingIdCount) {
+      unproven_missing_ids_.insert(missing_ids.begin(), missing_ids.end());
+    }
   }
 
   bool IsSelected(const pb::Content& content) const {
@@ -110,15 +159,15 @@ class DataVerifier {
   Task<Status> VerifyPart(ReplicaLoader& loader, const std::string& namespace_name,
                           PartPointer part) {
     while (part != nullptr && !IsControlName(part->name())) {
-      const FsckProblem location{.namespace_name = namespace_name,
-                                 .part_name = std::string(part->name()),
-                                 .part_version = FormatVersion(part->version())};
+      const FsckProblem location = LocatePart(namespace_name, *part);
       const pb::Content content = part->DecodeContent();
       if (!IsSelected(content)) {
         break;
       }
+      std::vector<FsckProblem> problems;
       DEED_CO_ASSIGN_OR_RETURN(const std::set<std::string> missing_ids,
-                               co_await VerifyContent(content, location));
+                               co_await VerifyContent(content, location, problems));
+      ReportProblems(std::move(problems));
       if (missing_ids.empty()) {
         break;
       }
@@ -127,6 +176,7 @@ class DataVerifier {
       if (part != nullptr && ReportMissingObjects(part->Decode(), missing_ids, location)) {
         break;
       }
+      RecordUnprovenLosses(missing_ids);
       context_.pool.runtime.Count<"fsck.collected_parts">();
     }
     context_.ReportProgress("verifying parts", ++verified_part_count_, context_.report.part_count);
@@ -152,14 +202,23 @@ class DataVerifier {
     return !problem.object_key.empty();
   }
 
-  // Reports corruption, and returns the ids of the objects that do not exist.
+  // Adds corruption to `problems`, and returns the ids of the objects that do not exist.
   Task<Result<std::set<std::string>>> VerifyContent(const pb::Content& content,
-                                                    FsckProblem location) {
+                                                    FsckProblem location,
+                                                    std::vector<FsckProblem>& problems) {
+    const auto add_damage = [&](const Status& status, FsckProblem problem) {
+      if (!context_.IsDamage(status)) {
+        return status;
+      }
+      problem.message = status.message();
+      problems.push_back(std::move(problem));
+      return Status();
+    };
     std::set<std::string> missing_ids;
     Result<std::vector<std::vector<LocatedExtent>>> spans = LocateSpans(content);
     if (!spans.ok()) {
       location.kind = FsckProblemKind::kCorruptManifest;
-      DEED_CO_RETURN_IF_ERROR(context_.AddDamage(spans.status(), std::move(location)));
+      DEED_CO_RETURN_IF_ERROR(add_damage(spans.status(), std::move(location)));
       co_return missing_ids;
     }
     const auto verify_span = [&](size_t index) -> Task<Status> {
@@ -176,7 +235,7 @@ class DataVerifier {
         missing_ids.insert(object_id);
         co_return Status();
       }
-      co_return context_.AddDamage(status, std::move(problem));
+      co_return add_damage(status, std::move(problem));
     };
     DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(context_.pool.runtime, spans->size(),
                                                    kConcurrentSpanCount, verify_span));
@@ -218,6 +277,7 @@ class DataVerifier {
   Semaphore read_bytes_{kReadLimitBytes};
   Semaphore refresh_lock_{1};
   std::set<SpanKey> reported_spans_;
+  std::set<std::string> unproven_missing_ids_;  // The collector may have deleted these objects.
   // Saves reading the bytes that parts share again.
   absl::btree_set<Sha256Digest> verified_spans_;
   std::set<Sha256Digest> pending_spans_;
@@ -227,11 +287,14 @@ class DataVerifier {
 
 }  // namespace
 
-Task<Status> VerifyData(FsckContext& context, const std::vector<std::string>& namespace_names) {
+Task<Status> VerifyData(FsckContext& context, const std::vector<std::string>& namespace_names,
+                        SweepScope scope) {
   DataVerifier verifier(context);
-  co_return co_await RunInParallel(
-      context.pool.runtime, namespace_names.size(), kConcurrentNamespaceReadCount,
-      [&](size_t index) { return verifier.VerifyNamespace(namespace_names[index]); });
+  SweepVisitor visitor{.visit_shard = std::bind_front(&DataVerifier::VerifyNamespace, &verifier),
+                       .check_moved = std::bind_front(&DataVerifier::VerifyMoved, &verifier)};
+  DEED_CO_RETURN_IF_ERROR(
+      co_await SweepShards(context, namespace_names, scope, std::move(visitor)));
+  co_return co_await verifier.ReportUnprovenLosses(namespace_names, scope);
 }
 
 }  // namespace deed

@@ -19,7 +19,6 @@
 namespace deed {
 namespace {
 
-constexpr size_t kConcurrentNamespaceCheckCount = 8;
 constexpr size_t kConcurrentTrailerCount = 64;
 // Most may be objects that the collector has deleted since the trace.
 constexpr size_t kMaxSuspectCount = size_t{1} << 20;
@@ -89,16 +88,21 @@ void ObjectProblems::Add(const std::string& object_id, FsckProblemKind kind, std
   }
 }
 
-Task<Status> ObjectProblems::ReportWithParts(const std::vector<std::string>& namespace_names) {
+Task<Status> ObjectProblems::ReportWithParts(const std::vector<std::string>& namespace_names,
+                                             SweepScope scope) {
+  if (found_.empty()) {
+    co_return Status();
+  }
   for (const pb::FsckCheckpoint::ObjectProblem& problem : found_) {
     problems_.emplace(problem.object_id(),
                       Entry{{static_cast<FsckProblemKind>(problem.kind()), problem.message(),
                              GetObjectKey(problem.object_id())}});
   }
-  const auto search = [&](size_t index) { return ReportNamespace(namespace_names[index]); };
-  DEED_CO_RETURN_IF_ERROR(co_await context_.RunPhase("finding affected parts in namespaces",
-                                                     found_.empty() ? 0 : namespace_names.size(),
-                                                     kConcurrentNamespaceCheckCount, search));
+  SweepVisitor visitor{.phase = "finding affected parts in namespaces",
+                       .visit_shard = std::bind_front(&ObjectProblems::ReportNamespace, this),
+                       .check_moved = std::bind_front(&ObjectProblems::CheckMoved, this)};
+  DEED_CO_RETURN_IF_ERROR(
+      co_await SweepShards(context_, namespace_names, scope, std::move(visitor)));
   for (auto& [object_id, entry] : std::exchange(problems_, {})) {
     if (!entry.has_part && !IsDataProblem(entry.problem.kind)) {
       context_.AddProblem(std::move(entry.problem));
@@ -107,11 +111,49 @@ Task<Status> ObjectProblems::ReportWithParts(const std::vector<std::string>& nam
   co_return Status();
 }
 
+Task<Status> ObjectProblems::ReportNamespace(ReplicaLoader& loader,
+                                             const std::string& namespace_name) {
+  std::vector<pb::Part> parts;
+  const auto add_parts = [&](std::vector<PartPointer> batch) -> Task<Status> {
+    SelectAffectedParts(batch, parts);
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await ScanShardParts(context_, loader, /*includes_dropped=*/false, add_parts));
+  DEED_CO_RETURN_IF_ERROR(co_await RemoveUndecidedSegmentSpans(context_, loader.state(), parts));
+  DEED_CO_ASSIGN_OR_RETURN(
+      std::vector<FsckProblem> problems,
+      co_await FindAffectedSpans(namespace_name, parts, ListReferencedRuns(loader.state()),
+                                 loader.state().receipts().runs().entries()));
+  for (FsckProblem& problem : problems) {
+    context_.AddProblem(std::move(problem));
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<FsckProblem>>> ObjectProblems::CheckMoved(const MovedBatch& batch) {
+  std::vector<pb::Part> parts;
+  SelectAffectedParts(batch.parts, parts);
+  co_return co_await FindAffectedSpans(batch.shard_name, parts, batch.runs, {});
+}
+
+void ObjectProblems::SelectAffectedParts(const std::vector<PartPointer>& parts,
+                                         std::vector<pb::Part>& affected_parts) const {
+  const auto has_problem = [this](const SpanFields& span) {
+    return problems_.contains(std::string(span.object_id));
+  };
+  for (const PartPointer& part : parts) {
+    if (!IsControlName(part->name()) && std::ranges::any_of(part->GetSpans(), has_problem)) {
+      affected_parts.push_back(part->Decode());
+    }
+  }
+}
+
 // The objects are read again after the load, because an upload may have restored a blob, and bound
 // a part to it, since the problem was found.
-Task<Status> ObjectProblems::ReportNamespace(std::string namespace_name) {
-  ReplicaLoader loader(context_.pool, context_.tails, ShardId(namespace_name));
-  DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
+Task<Result<std::vector<FsckProblem>>> ObjectProblems::FindAffectedSpans(
+    const std::string& namespace_name, const std::vector<pb::Part>& parts,
+    std::vector<CatalogRunPointer> catalog_runs, std::vector<ReceiptRunPointer> receipt_runs) {
   StoredSizes sizes;
   const auto add_object = [&](const pb::Span& span) {
     for (auto [entry, end] = problems_.equal_range(span.object_id()); entry != end; ++entry) {
@@ -120,62 +162,45 @@ Task<Status> ObjectProblems::ReportNamespace(std::string namespace_name) {
       }
     }
   };
-  std::vector<pb::Part> parts;
-  const auto add_parts = [&](std::vector<PartPointer> batch) -> Task<Status> {
-    const auto has_problem = [this](const SpanFields& span) {
-      return problems_.contains(std::string(span.object_id));
-    };
-    for (const PartPointer& part : batch) {
-      if (!IsControlName(part->name()) && std::ranges::any_of(part->GetSpans(), has_problem)) {
-        std::ranges::for_each(parts.emplace_back(part->Decode()).content().spans(), add_object);
-      }
-    }
-    co_return Status();
-  };
-  DEED_CO_RETURN_IF_ERROR(
-      co_await ScanShardParts(context_, loader, /*includes_dropped=*/false, add_parts));
-  DEED_CO_RETURN_IF_ERROR(co_await RemoveUndecidedSegmentSpans(context_, loader.state(), parts));
+  for (const pb::Part& part : parts) {
+    std::ranges::for_each(part.content().spans(), add_object);
+  }
   std::vector<pb::Span> copies;
-  for (const CatalogRunPointer& run : ListReferencedRuns(loader.state())) {
+  for (const CatalogRunPointer& run : catalog_runs) {
     copies.insert(copies.end(), run->copies().begin(), run->copies().end());
   }
   std::ranges::for_each(copies, add_object);
-  const std::vector<ReceiptRunPointer>& runs = loader.state().receipts().runs().entries();
-  for (const ReceiptRunPointer& run : runs) {
+  for (const ReceiptRunPointer& run : receipt_runs) {
     add_object(run->span());
   }
   DEED_CO_RETURN_IF_ERROR(co_await ReadStoredSizes(context_, sizes));
+  std::vector<FsckProblem> problems;
   for (const pb::Part& part : parts) {
-    ReportPart(namespace_name, part, sizes);
+    for (const pb::Span& span : part.content().spans()) {
+      for (FsckProblem& problem : FindProblems(span, sizes)) {
+        problem.namespace_name = namespace_name;
+        problem.part_name = part.name();
+        problem.part_version = FormatVersion(part.version());
+        problems.push_back(std::move(problem));
+      }
+    }
   }
   for (const pb::Span& copy : copies) {
     for (FsckProblem& problem : FindProblems(copy, sizes)) {
-      context_.AddProblem(
+      problems.push_back(
           IsDataProblem(problem.kind)
               ? DescribeDamagedCopy(namespace_name, problem.object_key, problem.message)
               : std::move(problem));
     }
   }
-  for (const ReceiptRunPointer& run : runs) {
+  for (const ReceiptRunPointer& run : receipt_runs) {
     for (FsckProblem& problem : FindProblems(run->span(), sizes)) {
-      context_.AddProblem(IsDataProblem(problem.kind)
-                              ? DescribeLostReceipts(namespace_name, *run, problem.message)
-                              : std::move(problem));
+      problems.push_back(IsDataProblem(problem.kind)
+                             ? DescribeLostReceipts(namespace_name, *run, problem.message)
+                             : std::move(problem));
     }
   }
-  co_return Status();
-}
-
-void ObjectProblems::ReportPart(const std::string& namespace_name, const pb::Part& part,
-                                const StoredSizes& sizes) {
-  for (const pb::Span& span : part.content().spans()) {
-    for (FsckProblem& problem : FindProblems(span, sizes)) {
-      problem.namespace_name = namespace_name;
-      problem.part_name = part.name();
-      problem.part_version = FormatVersion(part.version());
-      context_.AddProblem(std::move(problem));
-    }
-  }
+  co_return problems;
 }
 
 std::vector<FsckProblem> ObjectProblems::FindProblems(const pb::Span& span,

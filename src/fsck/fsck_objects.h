@@ -8,6 +8,7 @@
 
 #include "fsck/fsck_context.h"
 #include "fsck/fsck_counts.h"
+#include "fsck/fsck_sweep.h"
 
 namespace deed {
 
@@ -34,10 +35,10 @@ class ObjectProblems {
 
   void Add(const std::string& object_id, FsckProblemKind kind, std::string message);
 
-  // Adds each problem to the report: once for each part or receipt run of `namespace_names` that
-  // has a span in its object, or once without any. An unreadable object without any is garbage by
-  // now (S18), and no problem. A truncated object affects only the spans that it lacks.
-  Task<Status> ReportWithParts(const std::vector<std::string>& namespace_names);
+  // Adds each problem to the report: once for each part or receipt run of the sweep that has a span
+  // in its object, or once without any. An unreadable object without any is garbage by now (S18),
+  // and no problem. A truncated object affects only the spans that it lacks.
+  Task<Status> ReportWithParts(const std::vector<std::string>& namespace_names, SweepScope scope);
 
  private:
   struct Entry {
@@ -45,9 +46,13 @@ class ObjectProblems {
     bool has_part = false;
   };
 
-  Task<Status> ReportNamespace(std::string namespace_name);
-  void ReportPart(const std::string& namespace_name, const pb::Part& part,
-                  const StoredSizes& sizes);
+  Task<Status> ReportNamespace(ReplicaLoader& loader, const std::string& namespace_name);
+  Task<Result<std::vector<FsckProblem>>> CheckMoved(const MovedBatch& batch);
+  void SelectAffectedParts(const std::vector<PartPointer>& parts,
+                           std::vector<pb::Part>& affected_parts) const;
+  Task<Result<std::vector<FsckProblem>>> FindAffectedSpans(
+      const std::string& namespace_name, const std::vector<pb::Part>& parts,
+      std::vector<CatalogRunPointer> catalog_runs, std::vector<ReceiptRunPointer> receipt_runs);
   std::vector<FsckProblem> FindProblems(const pb::Span& span, const StoredSizes& sizes);
 
   FsckContext& context_;

@@ -176,7 +176,7 @@ Task<Status> FsckPass::CompleteReport() {
   if (is_comparable_) {
     report.compared_round = index_.state.committed_round();
   }
-  co_return co_await problems_.ReportWithParts(summary_.namespace_names);
+  co_return co_await problems_.ReportWithParts(summary_.namespace_names, SweepScope::kPool);
 }
 
 // Returns the cut to trace at. Without a readable index, the present one needs the fewest reads.

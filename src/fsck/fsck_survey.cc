@@ -17,7 +17,7 @@
 #include "log/segment.h"
 #include "pool/pool_setup.h"
 #include "runtime/combinators.h"
-#include "zonal/zonal_store.h"
+#include "zonal/mirrored_position.h"
 
 namespace deed {
 namespace {
@@ -156,8 +156,8 @@ class Surveyor {
     // The buckets of a log that is no longer registered may be deleted (S76).
     if (ZonalStore* const zonal = GetZonalStore(pool_);
         zonal != nullptr && GetZonalSetNumber(id) != 0 && log.is_registered) {
-      DEED_CO_ASSIGN_OR_RETURN(const uint64_t position,
-                               co_await zonal->ReadMirroredPosition(id, context_.GetDeadline()));
+      DEED_CO_ASSIGN_OR_RETURN(const uint64_t position, co_await ReadPositionInAllMirrors(
+                                                            *zonal, id, context_.GetDeadline()));
       log.min_end_position = std::max(log.min_end_position, position);
     }
     // A log from before format version 3 has no process id and no registration.

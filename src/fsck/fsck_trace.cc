@@ -1,15 +1,17 @@
 #include "fsck/fsck_trace.h"
 
 #include <algorithm>
+#include <iterator>
 #include <set>
+#include <tuple>
 #include <utility>
 
-#include "attempt/listing.h"
 #include "base/names.h"
 #include "catalog/internal_parts.h"
 #include "catalog/run_inheritance.h"
 #include "format/shard_name.h"
 #include "fsck/fsck_catalog.h"
+#include "fsck/move_follower.h"
 #include "fsck/shard_group.h"
 #include "fsck/traced_transfers.h"
 #include "gc/index_root.h"
@@ -26,6 +28,7 @@ constexpr size_t kConcurrentNamespaceCount = 16;
 constexpr size_t kConcurrentShardCount = 4;
 constexpr size_t kConcurrentLogCount = 16;
 constexpr size_t kConcurrentReadsPerLog = 16;
+constexpr size_t kMaxTransferredNamespaceCount = 32;
 
 class Tracer {
  public:
@@ -70,6 +73,7 @@ class Tracer {
     uint64_t traced_position = 0;
     std::vector<pb::FsckCheckpoint::Namespace::NameRange> earlier_ranges = {};
   };
+  using NameGroup = std::pair<LogId, std::vector<std::string>>;  // The names are of shards.
   using LogVisitor = Task<Status> (Tracer::*)(LogId, const pb::LogCut&, const LogView&);
 
   // Visits each known or registered log that the cut includes or that is not retired.
@@ -157,18 +161,10 @@ class Tracer {
         kConcurrentReadsPerLog, read_checkpoint);
   }
 
-  // A namespace whose binding is lost still has its marker.
   Task<Status> ListNamespaces() {
-    for (const std::string_view prefix : {std::string_view(), kBindingMarkerPrefix}) {
-      const auto add_namespace = [&](const ListedObject& listed) {
-        if (const std::optional<std::string> name =
-                ParseBindingKey(listed.key.substr(prefix.size()))) {
-          namespaces_.try_emplace(*name);
-        }
-      };
-      DEED_CO_RETURN_IF_ERROR(
-          co_await ListAllObjects(pool_, {.prefix = std::string(prefix) + GetBindingKeyPrefix("")},
-                                  add_namespace, context_.timeout));
+    DEED_CO_ASSIGN_OR_RETURN(const std::set<std::string> names, co_await ListShardNames(context_));
+    for (const std::string& name : names) {
+      namespaces_.try_emplace(name);
     }
     co_return Status();
   }
@@ -190,7 +186,7 @@ class Tracer {
 
   Task<Status> TraceNamespaces() {
     // The loaders of one log share its tail while they overlap.
-    std::vector<std::pair<LogId, std::vector<std::string>>> groups;
+    std::vector<NameGroup> groups;
     for (const auto& [name, entry] : namespaces_) {  // The shards of a namespace are adjacent.
       if (groups.empty() ||
           GetNamespaceOfShard(groups.back().second.front()) != GetNamespaceOfShard(name)) {
@@ -202,10 +198,30 @@ class Tracer {
       return std::ranges::any_of(
           group.second, [this](const std::string& name) { return namespaces_.at(name).is_traced; });
     });
-    std::ranges::sort(groups);
+    OrderGroups(groups);
     co_return co_await context_.RunPhase(
         "tracing namespaces", groups.size(), kConcurrentNamespaceCount,
         [&](size_t index) { return TraceShards(std::move(groups[index].second)); });
+  }
+
+  // Orders by log, but first makes one group of the namespaces with the most transfers. It comes
+  // first, since their next transfer may involve a namespace that does not exist yet.
+  void OrderGroups(std::vector<NameGroup>& groups) const {
+    const auto get_transfer_count = [this](const NameGroup& group) -> uint64_t {
+      const auto entry =
+          context_.transfer_counts.find(std::string(GetNamespaceOfShard(group.second.front())));
+      return entry == context_.transfer_counts.end() ? 0 : entry->second;
+    };
+    std::ranges::sort(groups, [&](const NameGroup& a, const NameGroup& b) {
+      return std::forward_as_tuple(get_transfer_count(b), a) <
+             std::forward_as_tuple(get_transfer_count(a), b);
+    });
+    for (size_t count = 1; count < kMaxTransferredNamespaceCount && groups.size() > 1 &&
+                           get_transfer_count(groups[1]) > 0;
+         ++count) {
+      std::ranges::move(groups[1].second, std::back_inserter(groups[0].second));
+      groups.erase(groups.begin() + 1);
+    }
   }
 
   Task<Status> TraceShards(std::vector<std::string> names) {
@@ -446,13 +462,9 @@ class Tracer {
   }
 
   Task<Status> UndoSlot(LogId log, uint64_t sequence) {
-    const std::string key = ObjectId::ForSegment(log, sequence).ToKey();
-    const Result<SlotObject> slot = co_await ReadSlot(pool_, log, sequence, context_.GetDeadline());
-    DEED_CO_RETURN_IF_ERROR(RequireExistence(slot.status(), key));
-    if (slot->segment == nullptr) {
-      co_return MakeError(StatusCode::kCorrupt, "{} is a seal below the floor of its log", key);
-    }
-    UndoSegment(*slot->segment);
+    DEED_CO_ASSIGN_OR_RETURN(const SegmentPointer segment,
+                             co_await ReadFoldedSegment(context_, log, sequence));
+    UndoSegment(*segment);
     co_return co_await counts_.Flush();
   }
 
@@ -460,9 +472,12 @@ class Tracer {
   // began was empty then, and has no change between the cut and that instant.
   void UndoSegment(const pb::Segment& segment) {
     for (const pb::Change& change : segment.changes()) {
+      if (change.transfers_runs()) {
+        ++context_.transfer_counts[std::string(GetNamespaceOfShard(change.namespace_name()))];
+      }
       const auto entry = namespaces_.find(change.namespace_name());
       if (entry == namespaces_.end()) {
-        RecordUntracedTransfers(change, progress_);
+        RecordUntracedChange(change);
         continue;
       }
       const Namespace& traced = entry->second;
@@ -488,7 +503,18 @@ class Tracer {
           continue;
         }
       }
-      RecordUntracedTransfers(change, progress_);
+      RecordUntracedChange(change);
+    }
+  }
+
+  // The source of a moved part may have been traced after the move, so no state need have the part.
+  void RecordUntracedChange(const pb::Change& change) {
+    RecordUntracedTransfers(change, progress_);
+    for (const pb::Part* part : ListMovedParts(change)) {
+      counts_.AddReachablePart(*part);
+      for (const pb::Span& span : part->content().spans()) {  // The cut lacks these references.
+        counts_.Add(span.object_id(), {-1, -static_cast<int64_t>(span.size())});
+      }
     }
   }
 

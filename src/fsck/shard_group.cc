@@ -2,6 +2,7 @@
 
 #include <ranges>
 #include <tuple>
+#include <utility>
 
 #include "base/names.h"
 #include "catalog/internal_parts.h"
@@ -16,6 +17,8 @@ namespace deed {
 namespace {
 
 constexpr size_t kConcurrentShardLoadCount = 16;
+// Later loads refresh only the outdated namespaces, so that busy ones do not keep each other busy.
+constexpr int kMaxJointLoadCount = 32;
 
 Status ReplaceRuns(const pb::Intent& intent, uint64_t position, PartTable& table) {
   Change resolution;
@@ -42,62 +45,83 @@ Status HideResidentParts(const PartTable& original, PartTable& table) {
 // A shard that is loaded after a generation was seen has that generation, or its intent, unless it
 // took no part in it.
 Task<> ShardGroup::Load(std::vector<std::string> names) {
-  const std::string namespace_name(GetNamespaceOfShard(names.front()));
+  NameSet namespace_names;
   for (const std::string& name : names) {
     shards_.try_emplace(name, context_, name);
+    maps_.try_emplace(*namespace_names.emplace(GetNamespaceOfShard(name)).first);
   }
-  while (true) {
-    const uint32_t generation = GetCurrentGeneration(map_);
-    auto next_shard = shards_.begin();
-    const auto load = [&](size_t /*index*/) -> Task<Status> {
-      auto& [name, shard] = *next_shard++;
-      shard.status = co_await shard.loader.Refresh(context_.GetDeadline());
-      if (shard.status.ok()) {
-        const ShardControl control(name, shard.loader.state());
-        if (GetCurrentGeneration(control.map()) > GetCurrentGeneration(map_)) {
-          map_ = control.map();
-        }
-      }
+  NameSet outdated_names = namespace_names;
+  if (namespace_names.size() > 1) {  // First loads differ in duration, and refreshes hardly do.
+    co_await RefreshShards(namespace_names, outdated_names);
+  }
+  for (int load_count = 0; !outdated_names.empty(); ++load_count) {
+    const NameSet previous_names = std::exchange(outdated_names, {});
+    co_await RefreshShards(load_count < kMaxJointLoadCount ? namespace_names : previous_names,
+                           outdated_names);
+    co_await ReadTransferDecisions(outdated_names);
+  }
+}
+
+Task<> ShardGroup::RefreshShards(const NameSet& namespace_names, NameSet& outdated_names) {
+  auto next_shard = shards_.begin();
+  const auto load = [&](size_t /*index*/) -> Task<Status> {
+    auto& [name, shard] = *next_shard++;
+    const std::string namespace_name(GetNamespaceOfShard(name));
+    if (!namespace_names.contains(namespace_name)) {
       co_return Status();
-    };
-    std::ignore = co_await RunInParallel(context_.pool.runtime, shards_.size(),
-                                         kConcurrentShardLoadCount, load);
-    if (const bool has_new_transfer = co_await ReadTransferDecisions();
-        !has_new_transfer && GetCurrentGeneration(map_) == generation) {
-      co_return;
     }
-    for (const uint32_t number : GetShardNumbers(map_, GetCurrentGeneration(map_))) {
+    shard.status = co_await shard.loader.Refresh(context_.GetDeadline());
+    if (shard.status.ok()) {
+      const ShardControl control(name, shard.loader.state());
+      if (pb::ShardMap& map = maps_.at(namespace_name);
+          GetCurrentGeneration(control.map()) > GetCurrentGeneration(map)) {
+        map = control.map();
+        outdated_names.insert(namespace_name);
+      }
+    }
+    co_return Status();
+  };
+  std::ignore = co_await RunInParallel(context_.pool.runtime, shards_.size(),
+                                       kConcurrentShardLoadCount * maps_.size(), load);
+  for (const std::string& namespace_name : outdated_names) {
+    const pb::ShardMap& map = maps_.at(namespace_name);
+    for (const uint32_t number : GetShardNumbers(map, GetCurrentGeneration(map))) {
       const std::string name = GetShardName(namespace_name, number);
       shards_.try_emplace(name, context_, name);
     }
   }
 }
 
-Task<bool> ShardGroup::ReadTransferDecisions() {
-  bool has_new_transfer = false;
-  for (Shard& shard : std::views::values(shards_)) {
-    const std::optional<pb::Intent> intent =
-        shard.status.ok() ? FindTransferIntent(shard.loader.state()) : std::nullopt;
-    if (!intent || read_transfer_ids_.contains(intent->try_id())) {
+Task<> ShardGroup::ReadTransferDecisions(NameSet& outdated_names) {
+  const std::set<uint64_t> earlier_ids = read_transfer_ids_;
+  for (auto& [name, shard] : shards_) {
+    const std::optional<pb::Intent> intent = shard.status.ok() && shard.loader.has_state()
+                                                 ? FindTransferIntent(shard.loader.state())
+                                                 : std::nullopt;
+    if (!intent || earlier_ids.contains(intent->try_id())) {
       continue;
     }
-    const Result<bool> is_decided = co_await ReadIsDecided(context_, *intent);
-    if (!is_decided.ok() && !context_.IsDamage(is_decided.status())) {  // The home reports damage.
-      shard.status = is_decided.status();
-      co_return false;
+    if (!read_transfer_ids_.contains(intent->try_id())) {
+      const Result<bool> is_decided = co_await ReadIsDecided(context_, *intent);
+      if (!is_decided.ok() &&
+          !context_.IsDamage(is_decided.status())) {  // The home reports damage.
+        shard.status = is_decided.status();
+        co_return;
+      }
+      read_transfer_ids_.insert(intent->try_id());
+      if (is_decided.ok() && *is_decided) {
+        decided_transfer_ids_.insert(intent->try_id());
+      }
     }
-    has_new_transfer = read_transfer_ids_.insert(intent->try_id()).second;
-    if (is_decided.ok() && *is_decided) {
-      decided_transfer_ids_.insert(intent->try_id());
-    }
+    outdated_names.emplace(GetNamespaceOfShard(name));
   }
-  co_return has_new_transfer;
 }
 
 Result<PartTable> ShardGroup::SelectTable(const std::string& name) const {
   const NamespaceState& state = shards_.at(name).loader.state();
   const ShardControl control(name, state);
-  if (GetCurrentGeneration(control.map()) > GetCurrentGeneration(map_)) {
+  const pb::ShardMap& map = maps_.at(std::string(GetNamespaceOfShard(name)));
+  if (GetCurrentGeneration(control.map()) > GetCurrentGeneration(map)) {
     return MakeError(StatusCode::kUnavailable,
                      "namespace {} was split or joined while its catalog runs were read",
                      QuoteText(GetNamespaceOfShard(name)));
@@ -106,8 +130,8 @@ Result<PartTable> ShardGroup::SelectTable(const std::string& name) const {
   for (const LockTable::Lock& lock : std::views::values(control.locks().locks())) {
     // No other try with the same shards can have committed while the shard has this intent.
     const uint32_t generation = GetCurrentGeneration(lock.intent.map());
-    if (lock.intent.has_map() && generation <= GetCurrentGeneration(map_) &&
-        GetShardCount(lock.intent.map(), generation) == GetShardCount(map_, generation)) {
+    if (lock.intent.has_map() && generation <= GetCurrentGeneration(map) &&
+        GetShardCount(lock.intent.map(), generation) == GetShardCount(map, generation)) {
       DEED_RETURN_IF_ERROR(ReplaceRuns(lock.intent, state.last_index(), table));
     } else if (IsTransferDecided(lock.intent.try_id())) {
       DEED_RETURN_IF_ERROR(HideResidentParts(state.part_table(), table));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -11,9 +12,10 @@
 
 namespace deed {
 
-// The shards of one namespace in one generation (S125). A split or a join moves stored parts
-// without a record (S116), so states of two generations would have such a part twice, or not at
-// all.
+// The shards of some namespaces, each namespace in one generation (S125). A split or a join moves
+// stored parts without a record (S116), so states of two generations would have such a part twice,
+// or not at all. The namespaces are loaded at almost one instant, so that a transfer between them
+// is rarely divided (S155).
 class ShardGroup {
  public:
   struct Shard {
@@ -26,7 +28,7 @@ class ShardGroup {
 
   explicit ShardGroup(FsckContext& context) : context_(context) {}
 
-  // Loads the shards with `names`, and the others of the newest map that they show.
+  // Loads the shards with `names`, and the others of the newest maps that they show.
   Task<> Load(std::vector<std::string> names);
 
   // Returns the table of a loaded shard, with the stored parts that it has in the group's
@@ -39,12 +41,16 @@ class ShardGroup {
   std::map<std::string, Shard>& shards() { return shards_; }
 
  private:
-  // Returns true if it has read the home of another transfer, so the shards must be loaded again.
-  Task<bool> ReadTransferDecisions();
+  using NameSet = std::set<std::string, std::less<>>;
+
+  // Adds those of `namespace_names` that have reached a new generation to `outdated_names`.
+  Task<> RefreshShards(const NameSet& namespace_names, NameSet& outdated_names);
+  // Reads the homes of the new transfers, and adds their namespaces to `outdated_names`.
+  Task<> ReadTransferDecisions(NameSet& outdated_names);
 
   FsckContext& context_;
   std::map<std::string, Shard> shards_;
-  pb::ShardMap map_;
+  std::map<std::string, pb::ShardMap> maps_;  // By namespace.
   std::set<uint64_t> read_transfer_ids_;
   std::set<uint64_t> decided_transfer_ids_;
 };

@@ -11,7 +11,7 @@ namespace deed {
 struct IndexTuning {
   size_t block_bytes = size_t{32} << 10;
   size_t max_run_entry_count = size_t{128} << 10;
-  // A round merges pending changes into at least this many entries of the base, and into enough of
+  // A slice merges pending changes into at least this many entries of the base, and into enough of
   // them to pass over the whole base in `max_pass_round_count` rounds. Untouched runs do not count.
   uint64_t min_slice_entry_count = uint64_t{1} << 20;
   uint64_t max_pass_round_count = 160;

@@ -23,14 +23,20 @@ constexpr size_t kMaxLogsInFlight = 64;
 constexpr Duration kMinPollDelay = 20ms;
 constexpr Duration kMaxPollDelay = 1s;
 constexpr Duration kMaxCutDelay = 10s;
-// Logs are suspected only after this time beyond the usual delay.
+// Logs are suspected only after this time beyond the usual delay, or that which their writers
+// state.
 constexpr Duration kSuspicionDelay = 1s;
+constexpr Duration kMinSilence = 500ms;
+// About the time that a round needs after its cut.
+constexpr Duration kFoldDuration = 1s;
+constexpr Duration kMaxPingWait = 250ms;
 
 struct PendingLog {
   LogStatus* status = nullptr;
   bool is_cut = false;
   uint64_t head_revision = 0;
   std::optional<FailureDetector> detector = std::nullopt;
+  std::optional<Future<bool>> ping = std::nullopt;
   std::unique_ptr<LogTail> tail = nullptr;  // Read only while the writer is unreachable.
 };
 
@@ -53,19 +59,20 @@ class CutWaiter {
       co_return Status();
     }
     co_await SleepUntil(std::min(deadline_, runtime_.GetTime() + actor_.cut_delay));
-    const TimePoint suspicion_time = runtime_.GetTime() + kSuspicionDelay;
+    suspicion_delay_ = std::min(actor_.cut_delay, GetMaxEpochDelay()) + kSuspicionDelay;
+    TimePoint poll_time = runtime_.GetTime();
+    const TimePoint suspicion_time = poll_time - actor_.cut_delay + suspicion_delay_;
     const size_t log_count = pending_.size();
     DEED_CO_RETURN_IF_ERROR(co_await ReadHeads());
     AdaptCutDelay(log_count);
     for (Duration delay = std::max(kMinPollDelay, actor_.cut_delay / 8); !pending_.empty();
          delay = std::min(delay * 2, kMaxPollDelay)) {
-      const TimePoint start_time = runtime_.GetTime();
-      if (start_time + delay >= deadline_) {
+      poll_time = std::max(poll_time + delay, runtime_.GetTime() + delay / 2);
+      if (poll_time >= deadline_) {
         co_return MakeError(StatusCode::kUnavailable, "timeout while {}", DescribeWait());
       }
-      co_await Sleep(runtime_, delay);
-      DEED_CO_RETURN_IF_ERROR(
-          co_await (start_time < suspicion_time ? ReadHeads() : CheckWriters()));
+      co_await SleepUntil(poll_time);
+      DEED_CO_RETURN_IF_ERROR(co_await (poll_time < suspicion_time ? ReadHeads() : CheckWriters()));
     }
     co_return Status();
   }
@@ -77,6 +84,13 @@ class CutWaiter {
     delay = pending_.size() * 8 > log_count ? delay * 3 / 2 : delay * 15 / 16;
     const Duration max_delay = std::min<Duration>(actor_.options.interval, kMaxCutDelay);
     delay = std::max(kMinPollDelay, std::min(delay, max_delay));
+  }
+
+  Duration GetMaxEpochDelay() const {
+    const auto get_delay = [](const PendingLog& log) {
+      return log.status->member.epoch_delay_ms();
+    };
+    return std::chrono::milliseconds(get_delay(*std::ranges::max_element(pending_, {}, get_delay)));
   }
 
   std::string DescribeWait() const {
@@ -140,17 +154,38 @@ class CutWaiter {
         [this, &observation](PendingLog& log) { return SealIfFailed(log, observation); });
   }
 
+  // Some node of a large fleet is always unreachable. So a short interval shortens the timeout, or
+  // every round would outlast it.
+  Duration GetSilenceTimeout(Duration epoch_delay) const {
+    const Duration max_wait = std::max<Duration>(actor_.options.interval - kFoldDuration,
+                                                 epoch_delay + kSuspicionDelay + kMinSilence);
+    return std::min(std::max(max_wait - suspicion_delay_, kMinSilence),
+                    epoch_delay + actor_.tuning.unreachable_seal_delay);
+  }
+
+  // The late replies of writers that were paused extend the timeout of a ping to several seconds.
+  // So a ping runs across the checks, and its reply counts for the one that finds it.
+  Task<bool> HasAnsweredPing(PendingLog& log) {
+    if (!log.ping) {
+      log.ping = SpawnFuture(pings_, actor_.host.IsReachable(log.status->member.peer_address()));
+    }
+    const Future<bool> ping = *log.ping;
+    if (!co_await ping.Wait(runtime_.GetTime() + kMaxPingWait)) {
+      co_return false;
+    }
+    log.ping.reset();
+    co_return ping.Get();
+  }
+
   Task<Status> SealIfFailed(PendingLog& log, FailureDetector::Observation observation) {
     const pb::Member& member = log.status->member;
     if (!log.detector) {
       const Duration epoch_delay = std::chrono::milliseconds(member.epoch_delay_ms());
-      log.detector.emplace(
-          FailureDetector::Timeouts{epoch_delay + actor_.tuning.unreachable_seal_delay,
-                                    epoch_delay + actor_.tuning.reachable_seal_delay});
+      log.detector.emplace(FailureDetector::Timeouts{
+          GetSilenceTimeout(epoch_delay), epoch_delay + actor_.tuning.reachable_seal_delay});
       log.tail = std::make_unique<LogTail>(actor_.pool, log.status->log());
     }
-    observation.is_reachable =
-        member.peer_address().empty() || co_await actor_.host.IsReachable(member.peer_address());
+    observation.is_reachable = member.peer_address().empty() || co_await HasAnsweredPing(log);
     if (!observation.is_reachable) {
       DEED_CO_ASSIGN_OR_RETURN(const auto view, co_await log.tail->Refresh(deadline_));
       observation.end_position = view->end_position;
@@ -182,6 +217,8 @@ class CutWaiter {
   const pb::CollectorObject parent_name_;
   const TimePoint deadline_;
   std::vector<PendingLog> pending_;
+  Duration suspicion_delay_{};  // From the start of the wait.
+  TaskScope pings_{runtime_};
 };
 
 }  // namespace

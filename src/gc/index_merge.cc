@@ -16,7 +16,7 @@ namespace {
 
 constexpr size_t kChanges = 0;
 constexpr size_t kCandidates = 1;
-constexpr size_t kPending = 2;
+constexpr size_t kFirstPendingGroup = 2;  // Each slice has a group.
 
 // A busy round gets a larger slice, up to a multiple of the least one, so that garbage stays a
 // small fraction of a pool of medium size.
@@ -37,23 +37,64 @@ uint64_t GetSliceEntryCount(const pb::IndexRoot& parent, uint64_t change_count,
                   GetShareOfBase(parent, tuning));
 }
 
-// The part of the merge that a worker thread uses. The slice starts at the parent's cursor, and
-// ends when it has opened its share of the base.
+// The keys of one range that a round merges into the base.
+struct Slice {
+  std::string start;                              // The range's cursor in the parent.
+  std::optional<std::string> end = std::nullopt;  // Unset: the slice ends with its range.
+};
+
+// Blob keys are random, so a few changes touch many runs, and a pass over them is slow. The other
+// objects have a range of their own, since they are most of the garbage and change in few runs.
+std::vector<Slice> CreateSlices(const pb::IndexRoot& parent) {
+  const auto has_both_ranges = [](const pb::Run& run) {
+    return HasKind(run.lower_bound(), ObjectId::Kind::kBlob) &&
+           !HasKind(run.upper_bound(), ObjectId::Kind::kBlob);
+  };
+  if (std::ranges::any_of(parent.tiers(), [&](const pb::Tier& tier) {
+        return std::ranges::any_of(tier.runs(), has_both_ranges);
+      })) {
+    return {{parent.merge_cursor()}};
+  }
+  return {{parent.merge_cursor()}, {parent.non_blob_merge_cursor()}};
+}
+
+// The part of the merge that a worker thread uses. A slice ends when it has opened its share of the
+// base.
 struct MergeState {
+  size_t GetSliceIndex(std::string_view object_id) const {
+    return HasKind(object_id, ObjectId::Kind::kBlob) ? 0 : slices.size() - 1;
+  }
+
   // A candidate has no entry in the index, so it needs no run of the base.
   bool NeedsBase(const MergedEntry& entry) const {
-    return !slice_end && entry.object_id >= rules.parent->merge_cursor() &&
-           (entry.sums[kPending] || entry.sums[kChanges]);
+    const Slice& slice = slices[slice_index];
+    return GetSliceIndex(entry.object_id) == slice_index && !slice.end &&
+           entry.object_id >= slice.start &&
+           (entry.sums[kFirstPendingGroup + slice_index] || entry.sums[kChanges]);
+  }
+
+  uint64_t GetOpenedEntryCount() const { return base.opened_entry_count() - earlier_entry_count; }
+
+  void EnterNonBlobRange() {
+    is_in_blob_range = false;
+    pending.CloseRun();
+    if (slice_index + 1 < slices.size()) {
+      ++slice_index;
+      earlier_entry_count = base.opened_entry_count();
+    }
   }
 
   // Processes the batch until it ends, or until `base` lacks a payload.
   void Continue() {
     for (; position < batch.size(); ++position) {
       const MergedEntry& entry = batch[position];
+      if (is_in_blob_range && !HasKind(entry.object_id, ObjectId::Kind::kBlob)) {
+        EnterNonBlobRange();
+      }
       const int index = NeedsBase(entry) ? base.FindRun(entry.object_id) : base.open_run_index();
       if (index != base.open_run_index()) {
-        if (base.opened_entry_count() >= slice_entry_count) {
-          slice_end = entry.object_id;
+        if (GetOpenedEntryCount() >= slice_entry_count) {
+          slices[slice_index].end = entry.object_id;
           pending.CloseRun();  // No run spans the cursor.
         } else if (!base.OpenRun(index)) {
           return;
@@ -71,7 +112,7 @@ struct MergeState {
     if (NeedsBase(entry)) {
       known.is_in_slice = true;
       known.indexed = base_value = base.Find(entry.object_id);
-      if (const std::optional<IndexValue>& sum = entry.sums[kPending]) {
+      if (const std::optional<IndexValue>& sum = entry.sums[kFirstPendingGroup + slice_index]) {
         Accumulate(*sum, known.indexed);
       }
     }
@@ -112,7 +153,7 @@ struct MergeState {
   // Returns the next runs of the base that the batch needs, up to about `max_bytes`.
   std::vector<int> ListNeededRuns(size_t max_bytes) const {
     std::set<int> indexes;
-    uint64_t entry_count = base.opened_entry_count();
+    uint64_t entry_count = GetOpenedEntryCount();
     size_t size = 0;
     const auto& runs = rules.parent->base().runs();
     int last_index = base.open_run_index();
@@ -141,7 +182,10 @@ struct MergeState {
   RunBuilder condemned{tuning, false};
   std::vector<MergedEntry> batch = {};
   size_t position = 0;
-  std::optional<std::string> slice_end = std::nullopt;  // Unset: the slice has no upper bound.
+  std::vector<Slice> slices = CreateSlices(*rules.parent);
+  bool is_in_blob_range = true;
+  size_t slice_index = 0;
+  uint64_t earlier_entry_count = 0;  // Of the runs that earlier slices have opened.
   pb::IndexRoot::Totals totals =
       rules.parent->has_base() ? rules.parent->totals() : pb::IndexRoot::Totals();
   int64_t added_bytes = 0;
@@ -172,13 +216,16 @@ class IndexMerge {
         DEED_CO_RETURN_IF_ERROR(co_await RunStep(&MergeState::Continue));
         DEED_CO_RETURN_IF_ERROR(co_await LoadBaseRuns());
       }
-      if (state_->slice_end) {
-        merger_.CloseGroup(kPending);
+      for (size_t index = 0; index < state_->slices.size(); ++index) {
+        if (state_->slices[index].end) {
+          merger_.CloseGroup(kFirstPendingGroup + index);
+        }
       }
     }
     DEED_CO_RETURN_IF_ERROR(co_await RunStep(&MergeState::Finish));
     actor_.pool.runtime.Count<"gc.merged_entries">(state_->base.opened_entry_count());
-    actor_.pool.runtime.Count<"gc.partial_slices">(state_->slice_end ? 1 : 0);
+    actor_.pool.runtime.Count<"gc.partial_slices">(std::ranges::count_if(
+        state_->slices, [](const Slice& slice) { return slice.end.has_value(); }));
     co_return co_await BuildResult();
   }
 
@@ -198,13 +245,16 @@ class IndexMerge {
       merger_.AddTier(kCandidates, ToTier(parent_->candidates()), /*is_optional=*/true);
     }
     for (const pb::Tier& tier : parent_->tiers()) {
-      pb::Tier rest;
+      std::vector<pb::Tier> rests(state_->slices.size());
       for (const pb::Run& run : tier.runs()) {
-        if (run.upper_bound() >= parent_->merge_cursor()) {
-          *rest.add_runs() = run;
+        const size_t index = state_->GetSliceIndex(run.lower_bound());
+        if (run.upper_bound() >= state_->slices[index].start) {
+          *rests[index].add_runs() = run;
         }
       }
-      merger_.AddTier(kPending, std::move(rest));
+      for (size_t index = 0; index < rests.size(); ++index) {
+        merger_.AddTier(kFirstPendingGroup + index, std::move(rests[index]));
+      }
     }
   }
 
@@ -251,14 +301,14 @@ class IndexMerge {
                                      load);
   }
 
-  // Adds what the slice has left of the parent's tiers.
+  // Adds what the slices have left of the parent's tiers.
   void AddUnmergedTiers(pb::IndexRoot& root) const {
-    const std::optional<std::string>& end = state_->slice_end;
     for (const pb::Tier& tier : parent_->tiers()) {
       pb::Tier rest;
       rest.set_round(tier.round());
       for (const pb::Run& run : tier.runs()) {
-        if (run.upper_bound() < parent_->merge_cursor()) {
+        const auto& [start, end] = state_->slices[state_->GetSliceIndex(run.lower_bound())];
+        if (run.upper_bound() < start) {
           *rest.add_runs() = run;
         } else if (end && run.upper_bound() >= *end) {
           (*rest.add_runs() = run).set_lower_bound(std::max(run.lower_bound(), *end));
@@ -284,7 +334,10 @@ class IndexMerge {
     }
     DEED_CO_ASSIGN_OR_RETURN(*root.mutable_candidates(), co_await candidates_.FinishLists());
     DEED_CO_ASSIGN_OR_RETURN(result.condemned, co_await condemned_.FinishLists());
-    root.set_merge_cursor(state_->slice_end.value_or(""));
+    root.set_merge_cursor(state_->slices[0].end.value_or(""));
+    if (state_->slices.size() > 1) {
+      root.set_non_blob_merge_cursor(state_->slices[1].end.value_or(""));
+    }
     root.set_slice_entry_count(GetShareOfBase(*parent_, tuning_));
     *root.mutable_totals() = state_->totals;
     root.mutable_totals()->set_referenced_bytes(parent_->totals().referenced_bytes() +

@@ -1,5 +1,5 @@
-// Step 3 of a round: one pass in key order over its changes, the candidates, and a slice of the
-// index.
+// Step 3 of a round: one pass in key order over its changes, the candidates, and the slices of
+// the index.
 #pragma once
 
 #include <string>

@@ -57,8 +57,10 @@ struct LeaderTuning {
   int max_parts_per_change = 1000;
   // The manifests of one step of a purge, which shares its segment with commits.
   size_t purge_step_bytes = size_t{256} << 10;
-  // A transaction is refused if the estimated memory of its snapshots exceeds this.
+  // The estimated memory of all running snapshots. A transaction that needs more is refused.
   uint64_t max_snapshot_memory_bytes = UINT64_MAX;
+  // A clone or a concatenation is refused if the resolve of its result would need more.
+  uint64_t max_resolved_bytes = UINT64_MAX;
 };
 
 }  // namespace deed

@@ -33,6 +33,18 @@ void AddClockState(const PoolAccess& pool, const RetentionClock& clock, const Sh
   }
 }
 
+// A release without a successor is forgotten soon after its shard is unloaded. If a node binds the
+// next term first, it may fail like any successor.
+Task<> ReportLingeringRelease(Runtime& runtime, const LogSession& session,
+                              const LogSession::ReleaseObserver& observer, ShardId id,
+                              uint64_t term) {
+  constexpr Duration kUnloadingDuration = 10s;
+  co_await Sleep(runtime, kUnloadingDuration);
+  if (session.HasReleased(id, term)) {
+    observer(id, term);
+  }
+}
+
 }  // namespace
 
 LogSession::LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionClock& retention,
@@ -198,6 +210,7 @@ void LogSession::AppendRetention(const Change& change) {
     view.set_lease_ms(retention_.GetUndoPeriod() / 1ms);
     pb::View::Drop& drop = *view.mutable_drop();
     *drop.mutable_prefixes() = change.undo->prefixes();
+    drop.set_binds_names(change.undo->binds_names());
     drop.set_position(change.header.last_index());
     drop.set_prior_time_ms(shard.state().timeline().GetMinCurrentTimeMs());
     drop.set_time_ms(change.header.time_ms());
@@ -530,6 +543,9 @@ void LogSession::ReleaseIfRequested(ShardLeader& shard) {
     successor.set_term(shard.term() + 1);
     if (release_observer_ && !successor.address().empty()) {
       release_observer_(shard.id(), shard.term());
+    } else if (release_observer_) {
+      deferred_releases_.Spawn(
+          ReportLingeringRelease(runtime_, *this, release_observer_, shard.id(), shard.term()));
     }
     flushable_bytes_ -= shard.state().part_table().flushable_bytes();
     active_shards_.erase(shard.id());

@@ -91,6 +91,14 @@ ShardLeaderPointer OwnLog::Find(const ShardId& id) const {
   return session_ == nullptr ? nullptr : session_->Find(id);
 }
 
+Task<> OwnLog::ShortenTail(TimePoint deadline) {
+  const SessionPointer session = session_;
+  const std::shared_ptr<Checkpointer> checkpointer = checkpointer_;
+  if (session != nullptr) {
+    std::ignore = co_await checkpointer->Checkpoint(deadline);
+  }
+}
+
 Task<bool> OwnLog::RewriteDamagedCheckpoint(TimePoint deadline) {
   const SessionPointer session = session_;
   const std::shared_ptr<Checkpointer> checkpointer = checkpointer_;

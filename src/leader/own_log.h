@@ -39,6 +39,9 @@ class OwnLog {
   // Returns null unless this node serves the shard.
   ShardLeaderPointer Find(const ShardId& id) const;
 
+  // Returns once the head names a checkpoint of the current log, or that has failed.
+  Task<> ShortenTail(TimePoint deadline);
+
   // Reads the checkpoint back. Returns true if it was damaged, and has been rewritten from memory.
   Task<bool> RewriteDamagedCheckpoint(TimePoint deadline);
 

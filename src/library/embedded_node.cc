@@ -50,17 +50,10 @@ Task<Result<std::string>> ReadOwnSecret(PoolAccess& pool) {
 
 }  // namespace
 
-Result<std::unique_ptr<Node>> Node::Open(const NodeOptions& options) {
-  DEED_RETURN_IF_ERROR(CheckOptions(options));
-  // The host program needs memory too.
-  const auto available_bytes =
-      ReadCgroupMemoryLimit().transform([](uint64_t size) { return size / 2; });
-  DEED_ASSIGN_OR_RETURN(const MemoryPlan plan,
-                        PlanMemory(MemorySettings::FromOptions(options), available_bytes));
-  return OpenNodeWithPlan(options, plan);
-}
+namespace {
 
-Result<std::unique_ptr<Node>> OpenNodeWithPlan(NodeOptions options, const MemoryPlan& plan) {
+Result<std::unique_ptr<Node>> StartNode(NodeOptions options, const MemoryPlan& plan,
+                                        StoreCheckTime check_time) {
   options.memory_limit_bytes = plan.memory_limit_bytes;
   options.buffer_limit_bytes = plan.buffer_limit_bytes;
   options.cache_limit_bytes = plan.cache_limit_bytes;
@@ -69,8 +62,33 @@ Result<std::unique_ptr<Node>> OpenNodeWithPlan(NodeOptions options, const Memory
   DEED_RETURN_IF_ERROR(CheckOptions(options));
   DEED_ASSIGN_OR_RETURN(std::unique_ptr<EventLoop> loop, EventLoop::Create());
   auto node = std::make_unique<EmbeddedNode>(std::move(loop));
-  DEED_RETURN_IF_ERROR(node->Start(options, plan));
+  DEED_RETURN_IF_ERROR(node->Start(options, plan, check_time));
   return std::unique_ptr<Node>(std::move(node));
+}
+
+Result<std::unique_ptr<Node>> PlanAndStartNode(const NodeOptions& options,
+                                               StoreCheckTime check_time) {
+  DEED_RETURN_IF_ERROR(CheckOptions(options));
+  // The host program needs memory too.
+  const auto available_bytes =
+      ReadCgroupMemoryLimit().transform([](uint64_t size) { return size / 2; });
+  DEED_ASSIGN_OR_RETURN(const MemoryPlan plan,
+                        PlanMemory(MemorySettings::FromOptions(options), available_bytes));
+  return StartNode(options, plan, check_time);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::Open(const NodeOptions& options) {
+  return PlanAndStartNode(options, StoreCheckTime::kAtOpen);
+}
+
+Result<std::unique_ptr<Node>> OpenNodeForReads(const NodeOptions& options) {
+  return PlanAndStartNode(options, StoreCheckTime::kBeforeFirstWrite);
+}
+
+Result<std::unique_ptr<Node>> OpenNodeWithPlan(NodeOptions options, const MemoryPlan& plan) {
+  return StartNode(std::move(options), plan, StoreCheckTime::kAtOpen);
 }
 
 ServerHost GetServerHost(Node& node) { return dynamic_cast<EmbeddedNode&>(node).GetServerHost(); }
@@ -92,13 +110,14 @@ EmbeddedNode::~EmbeddedNode() {
   loop_->RunBlocking([this] { return CloseComponents(); });
 }
 
-Status EmbeddedNode::Start(const NodeOptions& options, const MemoryPlan& plan) {
+Status EmbeddedNode::Start(const NodeOptions& options, const MemoryPlan& plan,
+                           StoreCheckTime check_time) {
   const TimePoint deadline = GetDeadlineAfter(options.open_timeout);
-  return loop_->RunBlocking([&] { return OpenComponents(options, plan, deadline); });
+  return loop_->RunBlocking([&] { return OpenComponents(options, plan, check_time, deadline); });
 }
 
 Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, MemoryPlan plan,
-                                          TimePoint deadline) {
+                                          StoreCheckTime check_time, TimePoint deadline) {
   is_node_thread = true;
   options.collector.interval = std::max(options.collector.interval, kMinCollectorInterval);
   options.collector.erasure_period =
@@ -106,7 +125,8 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, MemoryPlan plan,
   DEED_CO_ASSIGN_OR_RETURN(auto store, CreateS3Store(*loop_, options.store));
   components_ = std::make_unique<LibraryComponents>(*loop_, std::move(store), options.store, plan);
   LibraryComponents& node = *components_;
-  DEED_CO_ASSIGN_OR_RETURN(OpenedPool opened, co_await OpenPool(node.pool, options, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(OpenedPool opened,
+                           co_await OpenPool(node.pool, options, deadline, check_time));
   if (options.mode != NodeMode::kReadOnly) {
     DEED_CO_ASSIGN_OR_RETURN(const PeerAddresses addresses, SelectPeerAddresses(options));
     const TlsPeerOptions peer_options{.listen_address = addresses.listen,

@@ -17,6 +17,7 @@
 #include "library/server_host.h"
 #include "library/zonal_clients.h"
 #include "node/node_core.h"
+#include "pool/pool_setup.h"
 #include "runtime/event_loop.h"
 #include "service/node_service.h"
 
@@ -54,7 +55,7 @@ class EmbeddedNode final : public Node {
   static void operator delete(void* memory) { ::operator delete(memory); }
 
   // Called once, before any other method.
-  Status Start(const NodeOptions& options, const MemoryPlan& plan);
+  Status Start(const NodeOptions& options, const MemoryPlan& plan, StoreCheckTime check_time);
 
   OperationId CreateOperationId() override;
   std::unique_ptr<PartWriter> CreatePartWriter(std::chrono::milliseconds timeout) override;
@@ -117,7 +118,8 @@ class EmbeddedNode final : public Node {
   RequestMonitor& monitor() { return *components_->monitor; }
   bool IsInherited() const { return calls_->handle()->IsInherited(); }
 
-  Task<Status> OpenComponents(NodeOptions options, MemoryPlan plan, TimePoint deadline);
+  Task<Status> OpenComponents(NodeOptions options, MemoryPlan plan, StoreCheckTime check_time,
+                              TimePoint deadline);
   Task<> CloseComponents();
   // Returns nullopt unless the calling thread may read, and the cache has every range.
   std::optional<PartContents> CopyCachedParts(std::span<const PartRanges> parts);

@@ -2,7 +2,9 @@
 
 #include "base/errors.h"
 #include "base/logging.h"
+#include "catalog/resolved_size.h"
 #include "node/node_tuning.h"
+#include "runtime/memory_budget.h"
 
 namespace deed {
 namespace {
@@ -69,7 +71,13 @@ void MemoryPlan::ApplyToTuning(NodeTuning& tuning) const {
              tuning.admission.max_leader_queue_bytes, tuning.feed.max_buffer_bytes,
              tuning.feed.max_tap_part_count, tuning.collector.index.cache_bytes,
              tuning.repack.tracked_manifest_bytes, tuning.feed.max_event_bytes);
-  tuning.leader.max_snapshot_memory_bytes = max_snapshot_memory_bytes;
+  if (max_overdraft_bytes != UINT64_MAX) {
+    tuning.leader.max_snapshot_memory_bytes = (memory_limit_bytes - kFixedMemoryBytes) / 4 * 3;
+    const MemoryBudget budget(buffer_limit_bytes, /*handle=*/nullptr, 0, max_overdraft_bytes);
+    tuning.leader.max_resolved_bytes =
+        GetMaxResolvedBytes(budget.GetMaxReservationBytes(MemoryClass::kManifest));
+    tuning.unload.evicts_properties = true;
+  }
   tuning.feed.batch_segment_count =
       static_cast<uint32_t>(ScaleDown(tuning.feed.batch_segment_count));
 }
@@ -115,7 +123,6 @@ Result<MemoryPlan> PlanMemory(const MemorySettings& settings,
   if (settings.memory_limit_bytes ||
       available_bytes.value_or(UINT64_MAX) <= kDefaultMemoryLimitBytes) {
     plan.max_overdraft_bytes = get_scaled(kDefaultOverdraftBytes);
-    plan.max_snapshot_memory_bytes = (limit_bytes - kFixedMemoryBytes) / 4 * 3;
   }
   return plan;
 }

@@ -36,9 +36,8 @@ struct MemoryPlan {
   uint64_t buffer_limit_bytes = 0;
   uint64_t cache_limit_bytes = 0;
   uint64_t catalog_limit_bytes = 0;
-  uint64_t max_overdraft_bytes = UINT64_MAX;        // See MemoryBudget.
-  uint64_t max_snapshot_memory_bytes = UINT64_MAX;  // See LeaderTuning.
-  double scale = 1;  // Of the budgets, relative to the default limit.
+  uint64_t max_overdraft_bytes = UINT64_MAX;  // See MemoryBudget.
+  double scale = 1;                           // Of the budgets, relative to the default limit.
 };
 
 // `available_bytes` is the node's share of its cgroup's limit, if that has one. Fails with
@@ -48,5 +47,8 @@ Result<MemoryPlan> PlanMemory(const MemorySettings& settings,
 
 // Like Node::Open, but ignores the memory limits of `options`.
 Result<std::unique_ptr<Node>> OpenNodeWithPlan(NodeOptions options, const MemoryPlan& plan);
+
+// Like Node::Open, but a transient node checks the store only before its first write.
+Result<std::unique_ptr<Node>> OpenNodeForReads(const NodeOptions& options);
 
 }  // namespace deed

@@ -15,7 +15,7 @@ constexpr int kMinLateRoundTrips = 10;
 
 void FailureDetector::Restart(TimePoint now) {
   answer_start_time_ = silence_start_time_ = now;
-  has_advanced_ = false;
+  advance_count_ = 0;
 }
 
 bool FailureDetector::Observe(const Observation& observation) {
@@ -36,7 +36,7 @@ bool FailureDetector::Observe(const Observation& observation) {
     silence_start_time_ = std::max(silence_start_time_, now - 2 * observation.median_write_latency);
     end_position_ = observation.end_position;
   } else if (observation.end_position && observation.end_position != end_position_) {
-    has_advanced_ = true;
+    ++advance_count_;
     silence_start_time_ = now;
     end_position_ = observation.end_position;
   }

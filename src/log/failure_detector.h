@@ -41,15 +41,15 @@ class FailureDetector {
   // Returns the earliest start of an observation after which a silent writer's log is sealed.
   TimePoint GetSealTime(Duration median_write_latency) const;
 
-  // Returns true if the log has advanced since the last restart.
-  bool has_advanced() const { return has_advanced_; }
+  // The observations since the last restart at which the log had advanced.
+  int advance_count() const { return advance_count_; }
 
  private:
   Timeouts timeouts_;
   std::optional<TimePoint> answer_start_time_;
   TimePoint silence_start_time_;
   std::optional<uint64_t> end_position_;
-  bool has_advanced_ = false;
+  int advance_count_ = 0;
 };
 
 }  // namespace deed

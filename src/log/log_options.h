@@ -45,11 +45,12 @@ struct LogOptions {
   // of several writes, so more writes would only add cost.
   double max_unrepeated_flush_interval_fraction = 0.9;
   // A busy log repeats each unproven segment in this many later ones, with at most
-  // `max_repeated_bytes` of copies in each. See journal/repeated-segments.md.
+  // `max_repeated_bytes` of copies in each. See
+  // journal/repeated-segments.md.
   uint32_t repeat_distance = 2;
   size_t max_repeated_bytes = size_t{3} << 20;
-  // The copies take at most one median write latency at this rate. On a faster store they would
-  // cost more time than they save.
+  // The copies take at most one median write latency at this rate, and less without the full
+  // headroom of the link. On a faster store they would cost more time than they save.
   double repeated_bytes_per_second = 64 << 20;
   // A log is busy after about this many segments that were closed while another was in flight.
   int min_overlap_count = 4;

@@ -22,6 +22,9 @@ constexpr Duration kMaxTimerDelay = 1s;
 // A read must check every slot that may repeat the open one. So a log that has been idle this long
 // writes an empty segment, which ends the repeats. It also shows the loss of its predecessor (S98).
 constexpr Duration kIdleDelay = 1s;
+// The most segments that are not durable while the store limits writes. Closed batches cannot be
+// merged, so the retries of more would use up the limit.
+constexpr uint64_t kLimitedPipelineDepth = 3;
 // A zonal log spaces its segments for this long after a record had to wait for another's write.
 constexpr Duration kZonalPacingPeriod = 200ms;
 
@@ -309,30 +312,18 @@ void LogWriter::AddCopies() {
   if (sent_position_ < own_sequence) {
     return;
   }
-  std::vector<std::pair<uint64_t, Cord>> candidates;
-  size_t demand_bytes = 0;
+  size_t remaining_bytes = GetMaxRepeatedBytes();
   for (uint64_t sequence = slots_.durable_position(); sequence < own_sequence; ++sequence) {
     if (slots_.IsDurable(sequence) ||
         own_sequence - sequence > slots_.GetRepeatDistance(sequence)) {
       continue;
     }
-    const ClosedBatch& batch = GetClosedBatch(sequence);
-    demand_bytes +=
-        candidates.emplace_back(sequence, EncodeCopy(batch.segment, batch.attempt.request.body))
-            .second.size();
-  }
-  RedundancyBudget& budget = pool_.controller->budget();
-  const double headroom = pool_.controller->link().GetHeadroom(pool_.runtime.GetTime());
-  demand_bytes = std::min(demand_bytes, GetMaxRepeatedBytes());
-  size_t remaining_bytes =
-      std::min(demand_bytes, budget.GrantRepeatedBytes(demand_bytes, headroom));
-  for (auto& [sequence, bytes] : candidates) {
+    ClosedBatch& batch = GetClosedBatch(sequence);
+    Cord bytes = EncodeCopy(batch.segment, batch.attempt.request.body);
     if (bytes.size() > remaining_bytes) {
       continue;
     }
-    ClosedBatch& batch = GetClosedBatch(sequence);
     remaining_bytes -= bytes.size();
-    budget.SpendRepeatedBytes(bytes.size());
     pool_.runtime.Count<"log.repeated_bytes">(bytes.size());
     if (!batch.copy_crc32c) {
       batch.copy_crc32c = ComputeCrc32c(bytes);
@@ -358,12 +349,7 @@ uint32_t LogWriter::ChooseRepeatDistance() {
   }
   const bool is_busy = overlap_count_ >= options_.min_overlap_count && !IsOpenBatchEmpty();
   mean_batch_bytes_ = (7 * mean_batch_bytes_ + open_batch_.total_bytes) / 8;
-  StoreController& controller = *pool_.controller;
-  const size_t spare_bytes =
-      controller.budget().GetSpareBytes(controller.link().GetHeadroom(pool_.runtime.GetTime()));
-  return is_busy && std::min(GetMaxRepeatedBytes(), spare_bytes) > mean_batch_bytes_
-             ? options_.repeat_distance
-             : 0;
+  return is_busy && GetMaxRepeatedBytes() > mean_batch_bytes_ ? options_.repeat_distance : 0;
 }
 
 size_t LogWriter::GetMaxRepeatedBytes() const {
@@ -371,9 +357,14 @@ size_t LogWriter::GetMaxRepeatedBytes() const {
       pool_.cpu_load->IsScarce(pool_.runtime.GetTime())) {
     return 0;
   }
+  // The full headroom is worth half a base latency, which a brownout raises and a queue does not.
+  const LinkMonitor& link = pool_.controller->link();
+  const double spare_time_s =
+      link.GetHeadroom(pool_.runtime.GetTime()) * link.GetBaseLatency() / 2s;
   const Duration latency = std::max(pool_.control_writes.latency.median(), Duration(1ms));
   return std::min(options_.max_repeated_bytes,
-                  static_cast<size_t>(options_.repeated_bytes_per_second * latency / 1s));
+                  static_cast<size_t>(options_.repeated_bytes_per_second *
+                                      std::min(spare_time_s, 1.0 * latency / 1s)));
 }
 
 LogWriter::ClosedBatch& LogWriter::GetClosedBatch(uint64_t sequence) {
@@ -408,8 +399,14 @@ bool LogWriter::IsOpenBatchEmpty() const {
   return open_batch_.changes.empty() && open_batch_.segment.hold_deltas().empty();
 }
 
+bool LogWriter::IsPipelineFull() const {
+  return sent_position_ - slots_.proven_position() >= options_.pipeline_depth ||
+         (zonal_ == nullptr && pool_.controller->writes().IsLimited() &&
+          sent_position_ >= slots_.durable_position() + kLimitedPipelineDepth);
+}
+
 TimePoint LogWriter::GetNextSendTime() const {
-  if (sent_position_ - slots_.proven_position() >= options_.pipeline_depth) {
+  if (IsPipelineFull()) {
     return kNoDeadline;
   }
   if (sent_position_ < slots_.closed_position()) {
@@ -495,7 +492,7 @@ Task<> LogWriter::RunFlusher() {
       continue;
     }
     if (!permit && zonal_ == nullptr) {  // The open batch grows meanwhile.
-      permit = co_await pool_.controller->AcquireSegmentPermit();
+      permit = *co_await pool_.controller->writes().Acquire(Priority::kLog, kNoDeadline);
       continue;
     }
     if (sent_position_ == slots_.closed_position()) {

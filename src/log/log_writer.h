@@ -157,6 +157,7 @@ class LogWriter {
   void RecordProof(uint64_t sequence);
   void NotifyWaiters(uint64_t max_position);
   bool IsOpenBatchEmpty() const;
+  bool IsPipelineFull() const;
   TimePoint GetEmptySegmentTime() const;
   TimePoint GetNextZonalSendTime() const;
   Task<> RunFlusher();

@@ -63,12 +63,16 @@ Dialer::Lookup Dialer::StartLookup() {
   return lookup;
 }
 
-Task<Result<std::unique_ptr<Stream>>> Dialer::Connect() {
+Task<Result<std::vector<Endpoint>>> Dialer::ResolveEndpoints() {
   const Lookup lookup = GetLookup();
   co_await lookup.Wait();
   DEED_CO_RETURN_IF_ERROR(lookup.Get().status());
   successful_lookup_ = lookup;
-  const std::vector<Endpoint>& endpoints = *lookup.Get();
+  co_return lookup.Get();
+}
+
+Task<Result<std::unique_ptr<Stream>>> Dialer::Connect() {
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, co_await ResolveEndpoints());
   const size_t first_index = next_endpoint_index_++;
   for (size_t try_count = 1;; ++try_count) {
     auto stream = co_await ConnectTo(endpoints[(first_index + try_count - 1) % endpoints.size()]);

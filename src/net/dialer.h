@@ -19,6 +19,9 @@ class Dialer {
   // Tries each address once. Concurrent calls share one DNS lookup.
   Task<Result<std::unique_ptr<Stream>>> Connect();
 
+  // Returns the addresses that Connect would try.
+  Task<Result<std::vector<Endpoint>>> ResolveEndpoints();
+
   bool HasSeveralAddresses() const {
     return successful_lookup_ && successful_lookup_->Get()->size() > 1;
   }

@@ -1,11 +1,11 @@
 #include "net/http_client.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <deque>
-#include <ranges>
 
 #include "base/errors.h"
 #include "base/names.h"
@@ -192,9 +192,11 @@ class ConnectionPool {
   // A hedge must avoid the suspect connections before the first request has failed. Only the
   // oldest calls are checked, so that the cost does not grow with their number.
   void ReportOverdueExchanges() {
-    for (Call& call : running_calls_ | std::views::take(kMaxCheckedCallCount)) {
-      if (call.connection != nullptr) {
-        call.connection->ReportIfOverdue();
+    auto call = running_calls_.begin();  // views::take would count the whole list.
+    for (size_t count = 0; count < kMaxCheckedCallCount && call != running_calls_.end();
+         ++count, ++call) {
+      if (call->connection != nullptr) {
+        call->connection->ReportIfOverdue();
       }
     }
   }
@@ -332,13 +334,15 @@ Result<Cord> SerializeRequest(const HttpRequestHead& head, const std::string& ho
     return MakeError(StatusCode::kInvalidArgument, "invalid method {} or unencoded target {}",
                      QuoteText(head.method), QuoteText(head.target));
   }
-  std::string text = fmt::format("{} {} HTTP/1.1\r\n", head.method, head.target);
+  std::string text;
+  text.reserve(kTypicalHttpHeadBytes);
+  absl::StrAppend(&text, head.method, " ", head.target, " HTTP/1.1\r\n");
   if (!FindHeader(head.headers, "Host")) {
-    text += fmt::format("Host: {}\r\n", host);
+    absl::StrAppend(&text, "Host: ", host, "\r\n");
   }
   DEED_RETURN_IF_ERROR(AppendHeaders(head.headers, text));
   if (!body.empty() || head.method == "PUT" || head.method == "POST") {
-    text += fmt::format("Content-Length: {}\r\n", body.size());
+    absl::StrAppend(&text, "Content-Length: ", body.size(), "\r\n");
   }
   Cord request(std::move(text) + "\r\n");
   request.Append(std::move(body));

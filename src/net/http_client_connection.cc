@@ -168,7 +168,10 @@ Task<Result<HttpResponse>> HttpClientConnection::Exchange(Cord request, bool is_
   initial_byte_count_ = stream_->GetByteCount();
   // The server may respond before it reads the body. A failed write also ends the read.
   TaskScope writer(origin_.loop);
-  writer.Spawn(WriteRequest(std::move(request)));
+  is_request_written_ = stream_->TryWriteAll(request);
+  if (!is_request_written_) {
+    writer.Spawn(WriteRequest(std::move(request)));
+  }
   Result<HttpResponse> response = co_await ReadResponse(is_head_request);
   is_reusable_ = is_reusable_ && is_request_written_;
   co_return response;

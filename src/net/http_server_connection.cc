@@ -1,6 +1,7 @@
 #include "net/http_server_connection.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
 
 #include <algorithm>
 #include <boost/beast/http/status.hpp>
@@ -168,10 +169,12 @@ class ServerExchange final : public HttpExchange {
   Result<std::string> FormatHead(const HttpResponse& response, uint64_t content_length) {
     namespace http = boost::beast::http;
     const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
-    std::string head = fmt::format("HTTP/1.1 {} {}\r\n", response.status, reason);
+    std::string head;
+    head.reserve(kTypicalHttpHeadBytes);
+    absl::StrAppend(&head, "HTTP/1.1 ", response.status, " ", ToAbslView(reason), "\r\n");
     DEED_RETURN_IF_ERROR(AppendHeaders(response.headers, head));
     if (HasBody(response.status)) {
-      head += fmt::format("Content-Length: {}\r\n", content_length);
+      absl::StrAppend(&head, "Content-Length: ", content_length, "\r\n");
     }
     const auto connection_header = FindHeader(response.headers, "Connection");
     // A saturated node has more connections than it can serve.
@@ -181,7 +184,7 @@ class ServerExchange final : public HttpExchange {
     if (!connection_header && (!is_persistent_ || reader_.IsHttp10())) {
       head += is_persistent_ ? "Connection: keep-alive\r\n" : "Connection: close\r\n";
     }
-    return head + "\r\n";
+    return std::move(head) + "\r\n";
   }
 
   // A client that waits for "100 Continue" may or may not send its body.
@@ -193,6 +196,10 @@ class ServerExchange final : public HttpExchange {
   Task<Status> Write(Cord bytes, std::function<void(size_t)> on_stall = nullptr) {
     if (std::exchange(is_write_incomplete_, true)) {
       co_return MakeError(StatusCode::kUnavailable, "an earlier write did not complete");
+    }
+    if (stream_.TryWriteAll(bytes)) {
+      is_write_incomplete_ = false;
+      co_return Status();
     }
     // The bytes count while the client receives them, even if the handler has not reserved them.
     MemoryReservation memory(connection_.account);

@@ -14,6 +14,15 @@ namespace deed {
 
 namespace http = boost::beast::http;
 
+namespace {
+
+Status ConvertParserError(const boost::beast::error_code& error) {
+  return error ? MakeError(StatusCode::kInvalidArgument, "malformed HTTP: {}", error.message())
+               : Status();
+}
+
+}  // namespace
+
 bool IsHttpToken(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, [](char character) {
     return absl::ascii_isalnum(character) ||
@@ -22,8 +31,6 @@ bool IsHttpToken(std::string_view text) {
 }
 
 Status AppendHeaders(const HttpHeaders& headers, std::string& output) {
-  constexpr size_t kTypicalHeadBytes = 511;
-  output.reserve(kTypicalHeadBytes);
   for (const auto& [name, value] : headers) {
     if (!IsHttpToken(name) || value.contains('\r') || value.contains('\n') ||
         value.contains('\0')) {
@@ -48,7 +55,10 @@ HttpReader<IsRequest>::HttpReader(Stream& stream) : stream_(stream) {
 template <bool IsRequest>
 Task<Status> HttpReader<IsRequest>::ReadHead(MemoryReservation* reservation) {
   while (!this->is_header_done()) {
-    DEED_CO_RETURN_IF_ERROR(co_await ParseNextElement(reservation));
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_parsed, ParseNextElement(reservation));
+    if (!is_parsed) {
+      DEED_CO_RETURN_IF_ERROR(co_await stream_.ReadMoreInput());
+    }
   }
   // Handlers search the headers once for each header. 8 KiB of S3 metadata need fewer than this.
   if (constexpr size_t kMaxHeaderCount = 1000;
@@ -73,13 +83,15 @@ Task<Result<Cord>> HttpReader<IsRequest>::ReadBodyPiece(size_t max_bytes) {
   }
   Cord piece;
   if (content_length_) {
-    DEED_CO_ASSIGN_OR_RETURN(piece,
-                             co_await stream_.ReadExactly(std::min(max_bytes, remaining_bytes_)));
+    const size_t size = std::min(max_bytes, remaining_bytes_);
+    if (std::optional<Cord> input = stream_.TryTakeInput(size)) {
+      piece = *std::move(input);
+    } else {
+      DEED_CO_ASSIGN_OR_RETURN(piece, co_await stream_.ReadExactly(size));
+    }
     remaining_bytes_ -= piece.size();
   } else {
-    while (decoded_body_.size() < max_bytes && !this->is_done()) {
-      DEED_CO_RETURN_IF_ERROR(co_await ParseNextElement());
-    }
+    DEED_CO_RETURN_IF_ERROR(co_await DecodeBody(max_bytes));
     piece = decoded_body_.Subcord(0, max_bytes);
     decoded_body_.RemovePrefix(piece.size());
   }
@@ -111,7 +123,24 @@ Status HttpReader<IsRequest>::ReserveHead(MemoryReservation& reservation, size_t
 }
 
 template <bool IsRequest>
-Task<Status> HttpReader<IsRequest>::ParseNextElement(MemoryReservation* head_reservation) {
+Task<Status> HttpReader<IsRequest>::DecodeBody(size_t max_bytes) {
+  while (decoded_body_.size() < max_bytes && !this->is_done()) {
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_parsed, ParseNextElement());
+    if (const Status status = is_parsed ? Status() : co_await stream_.ReadMoreInput();
+        !status.ok()) {
+      if (!stream_.IsAtEnd() || !this->need_eof()) {
+        co_return status;
+      }
+      Error error;
+      this->put_eof(error);
+      DEED_CO_RETURN_IF_ERROR(ConvertParserError(error));
+    }
+  }
+  co_return Status();
+}
+
+template <bool IsRequest>
+Result<bool> HttpReader<IsRequest>::ParseNextElement(MemoryReservation* head_reservation) {
   const std::string_view input = stream_.GetInput();
   Error error = http::error::need_more;
   if (!input.empty()) {
@@ -120,22 +149,18 @@ Task<Status> HttpReader<IsRequest>::ParseNextElement(MemoryReservation* head_res
   }
   const bool is_incomplete = error == http::error::need_more;
   if (head_reservation != nullptr) {
-    DEED_CO_RETURN_IF_ERROR(
+    DEED_RETURN_IF_ERROR(
         ReserveHead(*head_reservation, is_incomplete ? stream_.GetInput().size() : 0));
   }
   if (error == http::error::header_limit ||
       (is_incomplete && stream_.GetInput().size() > kMaxHttpHeadBytes)) {
-    co_return MakeError(StatusCode::kTooLarge, "HTTP headers exceed {} bytes", kMaxHttpHeadBytes);
+    return MakeError(StatusCode::kTooLarge, "HTTP headers exceed {} bytes", kMaxHttpHeadBytes);
   }
   if (is_incomplete) {
-    Status status = co_await stream_.ReadMoreInput();
-    if (status.ok() || !stream_.IsAtEnd() || !this->is_header_done() || !this->need_eof()) {
-      co_return status;
-    }
-    this->put_eof(error);
+    return false;
   }
-  co_return error ? MakeError(StatusCode::kInvalidArgument, "malformed HTTP: {}", error.message())
-                  : Status();
+  DEED_RETURN_IF_ERROR(ConvertParserError(error));
+  return true;
 }
 
 template <bool IsRequest>

@@ -14,6 +14,7 @@ namespace deed {
 
 // Bounds the start line together with the headers.
 inline constexpr size_t kMaxHttpHeadBytes = size_t{64} << 10;
+inline constexpr size_t kTypicalHttpHeadBytes = 767;
 
 bool IsHttpToken(std::string_view text);
 
@@ -52,8 +53,10 @@ class HttpReader final : public boost::beast::http::basic_parser<IsRequest> {
 
   // Resizes `reservation` to the parsed head plus `input_bytes`, minus an allowance.
   Status ReserveHead(MemoryReservation& reservation, size_t input_bytes);
-  // Passes the input to the parser, or waits for more if the parser needs it.
-  Task<Status> ParseNextElement(MemoryReservation* head_reservation = nullptr);
+  // Passes the input to the parser. Returns false if that needs more.
+  Result<bool> ParseNextElement(MemoryReservation* head_reservation = nullptr);
+  // For a body without a Content-Length.
+  Task<Status> DecodeBody(size_t max_bytes);
 
   // NOLINTBEGIN(readability-named-parameter)
   void on_request_impl(boost::beast::http::verb, Text method, Text target, int version,

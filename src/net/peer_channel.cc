@@ -25,7 +25,8 @@ constexpr size_t kPeerStepBytes = size_t{256} << 10;
 
 bool PeerWriter::Enqueue(PeerMessage message) {
   const bool is_small = message.payload.size() <= kPeerFragmentBytes;
-  Queue& queue = is_small ? small_queue_ : large_queue_;
+  Queue& small_queue = message.type == PeerMessageType::kRequest ? small_requests_ : small_replies_;
+  Queue& queue = is_small ? small_queue : large_messages_;
   const size_t size_bytes = queue.size_bytes + message.payload.size() + kEntryOverheadBytes;
   if (size_bytes > (is_small ? kMaxSmallQueueBytes : kMaxLargeQueueBytes)) {
     return false;
@@ -37,7 +38,7 @@ bool PeerWriter::Enqueue(PeerMessage message) {
 }
 
 void PeerWriter::Cancel(CallId call_id) {
-  for (Queue* queue : {&small_queue_, &large_queue_}) {
+  for (Queue* queue : {&small_requests_, &large_messages_}) {
     const auto entry = std::ranges::find(
         queue->entries, call_id, [](const Entry& queued) { return queued.message.call_id; });
     if (entry != queue->entries.end() && !entry->is_started) {
@@ -51,13 +52,12 @@ Task<Status> PeerWriter::Run(Stream& stream) {
   while (true) {
     Cord batch;
     const size_t max_bytes = stream.IsLoopBusy() ? kPeerStepBytes : kPeerFragmentBytes;
-    while (!small_queue_.entries.empty() && batch.size() < max_bytes) {
-      TakeFrame(small_queue_, batch);
-    }
-    for (bool is_first = true;
-         !large_queue_.entries.empty() && (is_first || batch.size() < max_bytes);
-         is_first = false) {
-      TakeFrame(large_queue_, batch);
+    // Each queue gets at least one frame, so that none starves.
+    for (Queue* queue : {&small_replies_, &small_requests_, &large_messages_}) {
+      for (bool is_first = true; !queue->entries.empty() && (is_first || batch.size() < max_bytes);
+           is_first = false) {
+        TakeFrame(*queue, batch);
+      }
     }
     if (batch.empty()) {
       co_await message_added_.Wait();

@@ -35,10 +35,11 @@ struct PeerMessage {
 // The bounded queue of the messages to send on one connection.
 class PeerWriter {
  public:
-  // Returns false if the queue is full. Large messages cannot fill the queue of small ones.
+  // Returns false if the queue is full. Small replies, small requests and large messages have a
+  // queue each, so the reply to a ping does not wait for a backlog of requests.
   bool Enqueue(PeerMessage message);
 
-  // Drops the message with `call_id`, unless a part of it was sent.
+  // Drops the request with `call_id`, unless a part of it was sent.
   void Cancel(CallId call_id);
 
   // Sends the messages, many in one write, until the stream fails.
@@ -57,8 +58,9 @@ class PeerWriter {
   // Moves a fragment of the first entry to `batch`. An unfinished entry yields to the next ones.
   static void TakeFrame(Queue& queue, Cord& batch);
 
-  Queue small_queue_;
-  Queue large_queue_;
+  Queue small_replies_;
+  Queue small_requests_;
+  Queue large_messages_;
   Condition message_added_;
 };
 

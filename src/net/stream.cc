@@ -24,6 +24,8 @@ constexpr size_t kSystemCallCostBytes = size_t{16} << 10;
 constexpr Duration kMaxAccumulatedLag = 3s;
 // A larger transfer would delay the other jobs of an I/O thread.
 constexpr size_t kMaxIoStepBytes = size_t{384} << 10;
+// A large block that arrives in smaller pieces would need two wake-ups for each of them.
+constexpr size_t kMinOffloadedUnreadBytes = size_t{96} << 10;
 
 WorkerKind SelectWorkerKind(size_t size) {
   return size <= kMaxIoStepBytes ? WorkerKind::kIo : WorkerKind::kTransfer;
@@ -110,10 +112,19 @@ Task<Status> Stream::ReadMoreInput(std::optional<TimePoint> deadline) {
   }
   if (shared_->received.text.empty()) {
     DEED_CO_RETURN_IF_ERROR(
-        co_await Receive({shared_, &shared_->received}, WorkerKind::kIo, deadline));
+        co_await Receive({shared_, &shared_->received}, /*expected_bytes=*/0, deadline));
   }
   MoveReceivedToInput();
   co_return Status();
+}
+
+std::optional<Cord> Stream::TryTakeInput(size_t size) {
+  if (GetInput().size() < size) {
+    return std::nullopt;
+  }
+  std::string bytes(GetInput().substr(0, size));
+  ConsumeInput(size);
+  return Cord(std::move(bytes));
 }
 
 Task<Result<Cord>> Stream::ReadExactly(size_t size) {
@@ -124,12 +135,11 @@ Task<Result<Cord>> Stream::ReadExactly(size_t size) {
   Cord bytes;
   while (bytes.size() < size) {
     const size_t block_size = std::min(size - bytes.size(), kMaxBlockBytes);
-    const WorkerKind kind = SelectWorkerKind(block_size);
     const auto block =
-        std::make_shared<BlockReceiver>(block_size, /*reads_ahead=*/kind == WorkerKind::kIo);
+        std::make_shared<BlockReceiver>(block_size, /*reads_ahead=*/block_size <= kMaxIoStepBytes);
     ConsumeInput(block->AppendPrefix(GetInput()));
     if (!block->IsComplete()) {
-      DEED_CO_RETURN_IF_ERROR(co_await Receive(block, kind));
+      DEED_CO_RETURN_IF_ERROR(co_await Receive(block, block_size));
       input_ += block->GetSurplus();
     }
     bytes.Append(block->TakeBlock());
@@ -137,7 +147,7 @@ Task<Result<Cord>> Stream::ReadExactly(size_t size) {
   co_return bytes;
 }
 
-Task<Status> Stream::Receive(std::shared_ptr<Receiver> receiver, WorkerKind kind,
+Task<Status> Stream::Receive(std::shared_ptr<Receiver> receiver, size_t expected_bytes,
                              std::optional<TimePoint> deadline) {
   while (true) {
     if (RecordTransfer()) {
@@ -154,14 +164,24 @@ Task<Status> Stream::Receive(std::shared_ptr<Receiver> receiver, WorkerKind kind
         Result<Receiver::State> result = receiver->ReceiveFrom(channel);
         return std::pair(std::move(result), channel.is_at_end());
       };
+      const bool is_offloaded =
+          loop_.is_busy() || (expected_bytes >= kMinOffloadedBytes &&
+                              GetSocket().GetUnreadBytes() >= kMinOffloadedUnreadBytes);
       std::tie(state, is_at_end_) =
-          loop_.is_busy() ? co_await OffloadChannel(kind, read) : read(channel_);
+          is_offloaded ? co_await OffloadChannel(SelectWorkerKind(expected_bytes), read)
+                       : read(channel_);
     }
     if (!state.ok() || *state == Receiver::State::kComplete) {
       co_return state.status();
     }
     if (*state == Receiver::State::kNeedsInput) {
-      DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(watch_.readable(), deadline));
+      // This is WaitUntilReady, without a coroutine for each message.
+      DEED_CO_RETURN_IF_ERROR(abort_error_);
+      if (!watch_.readable().is_set) {
+        const TimePoint now = loop_.GetTime();
+        DEED_CO_RETURN_IF_ERROR(
+            EndWait(now, co_await watch_.readable().condition.Wait(BeginWait(now, deadline))));
+      }
     }
   }
 }
@@ -190,7 +210,7 @@ Task<Status> Stream::RunHandshake() {
 }
 
 Task<Status> Stream::Write(Cord bytes, std::function<void(size_t)> on_stall) {
-  const bool is_large = channel_.tls() != nullptr && bytes.size() >= kMinOffloadedBytes;
+  const bool is_large = bytes.size() >= kMinOffloadedBytes;
   while (true) {
     if (IsChannelContended()) {
       co_await WaitForChannel();
@@ -211,6 +231,17 @@ Task<Status> Stream::Write(Cord bytes, std::function<void(size_t)> on_stall) {
       co_await SleepUntil(TimePoint::min());
     }
   }
+}
+
+bool Stream::TryWriteAll(Cord& bytes) {
+  const bool must_yield =
+      cost_since_yield_bytes_ + bytes.size() + kSystemCallCostBytes >= kYieldIntervalBytes;
+  if (must_yield || IsChannelContended() || loop_.is_busy()) {
+    return false;
+  }
+  const Result<Channel::SendResult> result = channel_.TrySend(bytes, kYieldIntervalBytes);
+  RecordTransfer();
+  return result.ok() && *result == Channel::SendResult::kComplete;
 }
 
 Task<Status> Stream::WaitOrDiscard(Cord& bytes, std::function<void(size_t)>& on_stall) {
@@ -252,25 +283,29 @@ Task<Result<Channel::SendResult>> Stream::SendOnWorker(Cord& bytes) {
   co_return std::move(result);
 }
 
-Task<Status> Stream::WaitUntilReady(DescriptorWatch::Readiness& readiness,
-                                    std::optional<TimePoint> deadline) {
-  DEED_CO_RETURN_IF_ERROR(abort_error_);
-  if (!readiness.is_set) {
-    RecordTransfer();
-    const TimePoint start_time = wait_start_time_.emplace(loop_.GetTime());
-    if (!deadline && idle_timeout_) {
-      deadline = start_time + *idle_timeout_;
-    }
-    const bool is_ready = co_await readiness.condition.Wait(deadline.value_or(kNoDeadline));
-    lag_ = std::min(lag_ + (loop_.GetTime() - start_time), kMaxAccumulatedLag);
-    wait_start_time_.reset();
-    DEED_CO_RETURN_IF_ERROR(abort_error_);
-    if (!is_ready) {
-      co_return MakeError(StatusCode::kUnavailable, "timeout on an idle connection");
-    }
-    cost_since_yield_bytes_ = 0;
+Task<Status> Stream::WaitUntilReady(DescriptorWatch::Readiness& readiness) {
+  if (!abort_error_.ok() || readiness.is_set) {
+    co_return abort_error_;
   }
-  co_return Status();
+  const TimePoint now = loop_.GetTime();
+  co_return EndWait(now, co_await readiness.condition.Wait(BeginWait(now, std::nullopt)));
+}
+
+TimePoint Stream::BeginWait(TimePoint start_time, std::optional<TimePoint> deadline) {
+  RecordTransfer();
+  wait_start_time_ = start_time;
+  return deadline.value_or(idle_timeout_ ? start_time + *idle_timeout_ : kNoDeadline);
+}
+
+Status Stream::EndWait(TimePoint start_time, bool is_ready) {
+  lag_ = std::min(lag_ + (loop_.GetTime() - start_time), kMaxAccumulatedLag);
+  wait_start_time_.reset();
+  DEED_RETURN_IF_ERROR(abort_error_);
+  if (!is_ready) {
+    return MakeError(StatusCode::kUnavailable, "timeout on an idle connection");
+  }
+  cost_since_yield_bytes_ = 0;
+  return {};
 }
 
 bool Stream::RecordTransfer() {

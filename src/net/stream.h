@@ -29,9 +29,8 @@ class Stream {
  public:
   static constexpr int64_t kMinBytesPerSecond = int64_t{256} << 10;
 
-  // Under TLS, a transfer thread encrypts and sends a write of this size also for a loop that
-  // is not busy. A smaller one occupies the loop for less than half a millisecond, and would not
-  // repay two wake-ups.
+  // A transfer thread sends or receives this many bytes also for a loop that is not busy. Fewer
+  // occupy the loop for less than half a millisecond, and would not repay two wake-ups.
   static constexpr size_t kMinOffloadedBytes = size_t{1} << 20;
 
   // `socket` is connected.
@@ -60,11 +59,13 @@ class Stream {
   void ConsumeInput(size_t size);
   // Appends at least one byte to the input. A `deadline` replaces the idle timeout.
   Task<Status> ReadMoreInput(std::optional<TimePoint> deadline = std::nullopt);
+  // Consumes `size` bytes if the input has them.
+  std::optional<Cord> TryTakeInput(size_t size);
   // Consumes `size` bytes. Those that are not yet in the input are read into their final memory.
   Task<Result<Cord>> ReadExactly(size_t size);
-  // Runs `receiver` until it is complete, on a thread of `kind` if the loop is busy. It bypasses
-  // the input. A `deadline` replaces the idle timeout.
-  Task<Status> Receive(std::shared_ptr<Receiver> receiver, WorkerKind kind = WorkerKind::kIo,
+  // Runs `receiver` until it is complete. It bypasses the input. `expected_bytes` selects the
+  // thread, and a `deadline` replaces the idle timeout.
+  Task<Status> Receive(std::shared_ptr<Receiver> receiver, size_t expected_bytes = 0,
                        std::optional<TimePoint> deadline = std::nullopt);
   // Returns true if a read failed because the peer closed the connection without a reset.
   bool IsAtEnd() const { return is_at_end_; }
@@ -81,6 +82,9 @@ class Stream {
   // With `on_stall`, it discards the unsent bytes once the socket has been full for a second, and
   // passes their number. It then returns when the socket has space again.
   Task<Status> Write(Cord bytes, std::function<void(size_t)> on_stall = nullptr);
+  // Returns true if all of `bytes` were sent at once. Otherwise pass what is left of them to Write,
+  // which also reports any error.
+  bool TryWriteAll(Cord& bytes);
   // Makes a waiting Write with `on_stall` discard its bytes now.
   void DiscardStalledWrite();
   // Writes what fits without a wait, and returns its size. The next Write reports an error.
@@ -112,8 +116,10 @@ class Stream {
   // The reader and the writer alternate, so that neither keeps the channel on a worker forever.
   bool IsChannelContended() const { return shared_->is_offloaded || channel_waiter_count_ > 0; }
   Task<> WaitForChannel();
-  Task<Status> WaitUntilReady(DescriptorWatch::Readiness& readiness,
-                              std::optional<TimePoint> deadline = std::nullopt);
+  Task<Status> WaitUntilReady(DescriptorWatch::Readiness& readiness);
+  // Enclose a wait for the peer. The first returns its deadline.
+  TimePoint BeginWait(TimePoint start_time, std::optional<TimePoint> deadline);
+  Status EndWait(TimePoint start_time, bool is_ready);
   // Returns true if the caller should yield.
   bool RecordTransfer();
   void ConsumeReadEvent();

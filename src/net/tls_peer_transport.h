@@ -19,8 +19,9 @@ struct TlsPeerOptions {
   std::function<Task<Result<std::string>>()> read_secret = nullptr;
 };
 
-// Returns a transport that multiplexes calls over one TLS 1.3 connection per peer. Both sides
-// authenticate with the pre-shared key. Create, use and destroy it on the thread of `loop`.
+// Returns a transport that multiplexes the calls to and from a peer over one TLS 1.3 connection.
+// Both sides authenticate with the pre-shared key. Create, use and destroy it on the thread of
+// `loop`.
 Result<std::unique_ptr<PeerTransport>> CreateTlsPeerTransport(EventLoop& loop,
                                                               const TlsPeerOptions& options);
 

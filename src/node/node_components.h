@@ -85,7 +85,8 @@ struct NodeComponents {
   RequestStatistics request_statistics{runtime};
 
   WokenShards woken_shards{runtime, options.buffer_limit_bytes,
-                           tuning.unload.idle_timeout.value_or(options.collector.retention)};
+                           tuning.unload.idle_timeout.value_or(options.collector.retention),
+                           tuning.unload.evicts_properties};
   ShardCaller shard_caller{runtime, retention, own_log, directory, woken_shards};
   IntentResolver intent_resolver{runtime, tuning.sharding, own_log, shard_caller};
   const CommitTry::Dependencies commit{runtime, epochs, shard_maps, shard_caller, intent_resolver};
@@ -105,7 +106,7 @@ struct NodeComponents {
   PartLister lister{runtime, settings.pool_id(), tuning.routing, reader, sharded_reader};
   ViewClient views{runtime, settings.pool_id(), shard_maps, shard_caller, sharded_reader};
   RevisionFinder revisions{runtime, settings.pool_id(), reader, sharded_reader, lister};
-  OperationPreparer preparer{commit, reader, sharded_reader};
+  OperationPreparer preparer{commit, reader, sharded_reader, woken_shards};
   ClaimWitness claim_witness{runtime, peers, placement_service.members};
   Executor executor{runtime,  own_log,   retention, placement,    preparer,
                     outcomes, admission, resharder, claim_witness};

@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "attempt/store_controller.h"
@@ -17,8 +16,6 @@ namespace {
 constexpr size_t kMaxLeaderQueueSize = 32'768;
 constexpr Duration kStatusPeriod = 1s;
 constexpr size_t kMinSweepSize = 64;
-
-constexpr std::array kOperationKinds = {RequestKind::kPublish, RequestKind::kTransaction};
 
 FlowKey GetWindowKey(const FlowKey& key) {
   return {key.namespace_name, key.kind == RequestKind::kRead ? key.kind : RequestKind::kPublish};
@@ -61,14 +58,14 @@ Task<Status> AdmissionController::AdmitClientRequest(FlowKey key, TimePoint dead
     // Even a request with a timeout of zero outlasts a burst.
     deadline = std::max(deadline, runtime_.GetTime() + tuning_.interval);
     const double operation_count = key.kind == RequestKind::kRead ? 0 : 1;
-    demand_.RecordArrival(key.namespace_name, operation_count, runtime_.GetTime());
+    RecordArrival(key.namespace_name, operation_count);
     if (!co_await lane.WaitForTurn(key, /*size_bytes=*/0, deadline)) {
       co_return Status(
           StatusCode::kOverloaded,
           "timeout before the request started: the node or the namespace has a backlog");
     }
     // The submission counts it again.
-    demand_.RecordArrival(key.namespace_name, -operation_count, runtime_.GetTime());
+    RecordArrival(key.namespace_name, -operation_count);
   }
   if (GetReason() != pb::Grant::NONE && has_caller_left()) {
     co_return Status(StatusCode::kOverloaded, "the client closed its connection during a backlog");
@@ -76,20 +73,20 @@ Task<Status> AdmissionController::AdmitClientRequest(FlowKey key, TimePoint dead
   co_return Status();
 }
 
-std::shared_ptr<CreditWindow> AdmissionController::GetWindow(const FlowKey& key) {
-  if (windows_.size() >= next_sweep_size_) {
-    absl::erase_if(windows_, [](const auto& entry) {
+auto AdmissionController::GetCallerState(const FlowKey& key)
+    -> const std::shared_ptr<CallerState>& {
+  if (states_.size() >= next_sweep_size_) {
+    absl::erase_if(states_, [](const auto& entry) {
       return entry.second.use_count() == 1 && entry.second->IsIdle();
     });
-    next_sweep_size_ = std::max(kMinSweepSize, 2 * windows_.size());
+    next_sweep_size_ = std::max(kMinSweepSize, 2 * states_.size());
   }
-  std::shared_ptr<CreditWindow>& window = windows_[GetWindowKey(key)];
-  if (window == nullptr) {
-    window = std::make_shared<CreditWindow>(runtime_, tuning_, [this, name = key.namespace_name] {
-      scheduler_.clients().ResumeFlows(name);
-    });
+  std::shared_ptr<CallerState>& state = states_[GetWindowKey(key)];
+  if (state == nullptr) {
+    const auto on_drained = [this, name = key.namespace_name] { ResumeClients(name); };
+    state = std::make_shared<CallerState>(runtime_, tuning_, on_drained);
   }
-  return window;
+  return state;
 }
 
 void AdmissionController::ObeyGrant(const pb::Grant& grant, CreditWindow& window) {
@@ -105,8 +102,8 @@ double AdmissionController::ComputeLogFraction(double byte_fraction) const {
       pool_.controller->writes().IsLimited()) {
     return byte_fraction;
   }
-  return std::max(byte_fraction,
-                  tuning_.target_log_fraction * pool_.delay.log_delay() / tuning_.target_log_delay);
+  return std::max(byte_fraction, tuning_.target_log_fraction * pool_.controller->log_delay() /
+                                     tuning_.target_log_delay);
 }
 
 bool AdmissionController::TryStartAsLeader(const FlowKey& key, double log_fraction) {
@@ -139,14 +136,17 @@ Task<Status> AdmissionController::WaitAsLeader(FlowKey key, size_t size_bytes, T
 pb::Grant AdmissionController::GrantCredits(const FlowKey& key, uint64_t used_count,
                                             double log_fraction) {
   const TimePoint now = runtime_.GetTime();
-  const FairQueue::Backlog backlog = GetLeaderBacklog(key, now);
+  // Transactions share the credits of publishes, whose queue is usually the longer one.
+  const FairQueue& queue = scheduler_.leader().queue();
+  const Duration delay = std::max(queue.GetDelay(key, now), queue.GetDelay(GetWindowKey(key), now));
   const Duration service_time = pool_.control_writes.latency.median() * 3 / 2;
   // Near an overload, callers have a backlog and use every new credit at once.
-  double factor = GetReason() == pb::Grant::NONE && backlog.delay == Duration::zero()
+  double factor = GetReason() == pb::Grant::NONE && delay == Duration::zero()
                       ? kMaxCreditFactor
-                      : ComputeQueueFactor(backlog.delay, tuning_.target_delay, service_time);
+                      : ComputeQueueFactor(delay, tuning_.target_delay, service_time);
   pb::Grant grant;
-  grant.set_reason(backlog.is_standing ? pb::Grant::CPU : pb::Grant::NONE);
+  const bool is_standing = delay > tuning_.target_delay && pool_.cpu_load->IsScarce(now);
+  grant.set_reason(is_standing ? pb::Grant::CPU : pb::Grant::NONE);
   if (key.kind != RequestKind::kRead) {
     if (const double fraction = ComputeLogFraction(log_fraction);
         fraction > tuning_.target_log_fraction) {
@@ -166,8 +166,8 @@ AdmissionStatus AdmissionController::GetStatus() {
   AdmissionStatus status{.queue_delay_ms = static_cast<uint64_t>(pool_.cpu_load->queue_delay / 1ms),
                          .queued_request_count = scheduler_.clients().queue().size() +
                                                  scheduler_.leader().queue().size()};
-  for (const auto& [key, window] : windows_) {
-    status.queued_request_count += window->waiter_count();
+  for (const auto& [key, state] : states_) {
+    status.queued_request_count += state->waiter_count();
   }
   if (const pb::Grant::Reason reason = GetReason(); reason != pb::Grant::NONE) {
     status.reason = absl::AsciiStrToLower(pb::Grant::Reason_Name(reason));
@@ -176,42 +176,13 @@ AdmissionStatus AdmissionController::GetStatus() {
   return status;
 }
 
-// The operations of a namespace share their credits, so the longest of their queues counts.
-FairQueue::Backlog AdmissionController::GetLeaderBacklog(FlowKey key, TimePoint now) {
-  const FairQueue& queue = scheduler_.leader().queue();
-  if (key.kind == RequestKind::kRead) {
-    return queue.GetBacklog(key, now);
-  }
-  FairQueue::Backlog longest;
-  for (const RequestKind kind : kOperationKinds) {
-    key.kind = kind;
-    longest = std::ranges::max(longest, queue.GetBacklog(key, now), {}, &FairQueue::Backlog::delay);
-  }
-  return longest;
-}
-
 // A request without a credit would only hold memory that other namespaces need. The window of a
 // split namespace is that of its root, whose backlog does not delay new requests.
 bool AdmissionController::IsClientFlowBlocked(const FlowKey& key) const {
-  if (const auto window = windows_.find(GetWindowKey(key)); window != windows_.end() &&
-                                                            window->second->waiter_count() > 0 &&
-                                                            !is_split_(key.namespace_name)) {
-    return true;
-  }
-  const auto entry = payload_bytes_.find(key.namespace_name);
-  return key.kind != RequestKind::kRead && entry != payload_bytes_.end() &&
-         entry->second > max_namespace_payload_bytes_;
-}
-
-void AdmissionController::ReleasePayload(const std::string& namespace_name, uint64_t size_bytes) {
-  const auto entry = payload_bytes_.find(namespace_name);
-  DEED_CHECK(entry != payload_bytes_.end() && entry->second >= size_bytes);
-  if (std::exchange(entry->second, entry->second - size_bytes) > max_namespace_payload_bytes_) {
-    scheduler_.clients().ResumeFlows(namespace_name);
-  }
-  if (entry->second == 0) {
-    payload_bytes_.erase(entry);
-  }
+  const auto entry = states_.find(GetWindowKey(key));
+  return entry != states_.end() &&
+         (entry->second->payload_bytes > max_namespace_payload_bytes_ ||
+          (entry->second->waiter_count() > 0 && !is_split_(key.namespace_name)));
 }
 
 void AdmissionController::RecordReply(pb::Grant::Reason reason) {

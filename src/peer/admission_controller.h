@@ -41,9 +41,14 @@ class AdmissionController {
   // The payload of an operation counts until the result is destroyed. `namespace_name` must outlive
   // the result.
   [[nodiscard]] auto TrackPayload(const std::string& namespace_name, uint64_t size_bytes) {
-    payload_bytes_[namespace_name] += size_bytes + 1;
-    return absl::Cleanup(
-        [=, this, &namespace_name] { ReleasePayload(namespace_name, size_bytes + 1); });
+    const std::shared_ptr<CallerState> state = GetCallerState({namespace_name});
+    state->payload_bytes += size_bytes;
+    return absl::Cleanup([=, this, &namespace_name] {
+      state->payload_bytes -= size_bytes;
+      if (state->payload_bytes + size_bytes > max_namespace_payload_bytes_) {
+        ResumeClients(namespace_name);
+      }
+    });
   }
 
   // Call it after `is_split` may have become true for the namespace.
@@ -51,10 +56,14 @@ class AdmissionController {
     scheduler_.clients().ResumeFlows(namespace_name);
   }
 
-  DemandMeter& demand() { return demand_; }
+  // See DemandMeter.
+  double RecordArrival(const std::string& namespace_name, double operation_count) {
+    return GetCallerState({namespace_name})
+        ->demand.RecordArrival(operation_count, runtime_.GetTime());
+  }
 
   // All operations of a namespace share one window, and its reads another.
-  std::shared_ptr<CreditWindow> GetWindow(const FlowKey& key);
+  std::shared_ptr<CreditWindow> GetWindow(const FlowKey& key) { return GetCallerState(key); }
 
   // Applies the grant of a leader on another node.
   void ObeyGrant(const pb::Grant& grant, CreditWindow& window);
@@ -73,9 +82,15 @@ class AdmissionController {
   AdmissionStatus GetStatus();
 
  private:
-  FairQueue::Backlog GetLeaderBacklog(FlowKey key, TimePoint now);
+  struct CallerState : CreditWindow {
+    using CreditWindow::CreditWindow;
+
+    DemandMeter demand;
+    uint64_t payload_bytes = 0;
+  };
+
+  const std::shared_ptr<CallerState>& GetCallerState(const FlowKey& key);
   bool IsClientFlowBlocked(const FlowKey& key) const;
-  void ReleasePayload(const std::string& namespace_name, uint64_t size_bytes);
   void RecordReply(pb::Grant::Reason reason);
   pb::Grant::Reason GetReason() const;
 
@@ -89,11 +104,8 @@ class AdmissionController {
   const std::function<bool(std::string_view)> is_split_;
   InlineLimit inline_limit_{tuning_, runtime_.GetTime()};
 
-  absl::flat_hash_map<FlowKey, std::shared_ptr<CreditWindow>> windows_;
-  size_t next_sweep_size_ = 0;                                // Of `windows_`.
-  absl::flat_hash_map<std::string, uint64_t> payload_bytes_;  // By namespace. No value is zero.
-
-  DemandMeter demand_;
+  absl::flat_hash_map<FlowKey, std::shared_ptr<CallerState>> states_;
+  size_t next_sweep_size_ = 0;  // Of `states_`.
 
   pb::Grant::Reason reason_ = pb::Grant::NONE;
   TimePoint reason_end_time_ = TimePoint::min();

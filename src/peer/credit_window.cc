@@ -47,9 +47,8 @@ void CreditWindow::EnterTerm(uint64_t term) {
       last_grant_time_ >= now - tuning_.grant_lifetime / 4) {
     return;
   }
-  const bool is_interrupted =
-      std::exchange(slow_start_time_, now) > now - 2 * tuning_.grant_lifetime;
-  credit_count_ = is_interrupted ? std::max<size_t>(1, credit_count_ / 2) : 1;
+  const bool is_repeated = std::exchange(slow_start_time_, now) > now - 2 * tuning_.grant_lifetime;
+  credit_count_ = is_repeated ? tuning_.initial_credit_count : 1;
   last_grant_time_ = now;
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "flow/flow_tuning.h"
 #include "format/peer.pb.h"
 #include "peer/fair_queue.h"
 
@@ -43,8 +44,8 @@ class CreditWindow {
 
   // Call it before a request to the leader of `term` takes its credit. After a failover, the
   // backlogs of all callers together would delay the other shards of the new leader. So the window
-  // then starts again with one credit. If it has just done so, it keeps half of what it has gained,
-  // or terms that last a few round trips would never drain its backlog.
+  // then starts again with one credit. It does not if it has just done so, because the short terms
+  // of a partition would never drain its backlog.
   void EnterTerm(uint64_t term);
 
   // Returns true if a payload of this size should bypass the leader.
@@ -68,7 +69,7 @@ class CreditWindow {
   const std::function<void()> on_drained_;
   size_t credit_count_ = tuning_.initial_credit_count;
   size_t used_count_ = 0;
-  FairQueue waiters_{tuning_};
+  FairQueue waiters_;
   bool has_had_waiter_ = false;  // Since the last call of `on_drained_`.
   TimePoint last_grant_time_ = TimePoint::min();
   uint64_t term_ = 0;

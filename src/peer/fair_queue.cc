@@ -6,7 +6,7 @@ namespace deed {
 
 FairQueue::Entry::Entry(FairQueue& queue, FlowKey key, TimePoint now, size_t size_bytes)
     : queue_(queue),
-      flow_(&queue.flows_.try_emplace(key, key, queue.tuning_).first->second),
+      flow_(&queue.flows_.try_emplace(key, key).first->second),
       arrival_time_(now),
       size_bytes_(size_bytes) {
   if (flow_->entries.empty()) {
@@ -38,7 +38,6 @@ std::optional<Duration> FairQueue::StartNext(TimePoint now,
     }
     ring.push_back(flow);
     const Duration delay = now - flow.entries.front().arrival_time_;
-    flow.delay.RecordSample(delay, now);
     Entry& entry = delay > kMaxFifoDelay ? flow.entries.back() : flow.entries.front();
     RemoveEntry(entry);
     entry.started_.NotifyAll();
@@ -58,13 +57,10 @@ void FairQueue::ResumeFlows(const std::string& namespace_name) {
 
 bool FairQueue::HasReadyFlow() const { return !std::ranges::all_of(rings_, &Ring::empty); }
 
-FairQueue::Backlog FairQueue::GetBacklog(const FlowKey& key, TimePoint now) const {
+Duration FairQueue::GetDelay(const FlowKey& key, TimePoint now) const {
   const auto entry = flows_.find(key);
-  if (entry == flows_.end()) {
-    return {};
-  }
-  const Flow& flow = entry->second;
-  return {now - flow.entries.front().arrival_time_, flow.delay.IsStanding(now)};
+  return entry == flows_.end() ? Duration::zero()
+                               : now - entry->second.entries.front().arrival_time_;
 }
 
 void FairQueue::RemoveEntry(Entry& entry) {

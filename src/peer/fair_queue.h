@@ -11,8 +11,6 @@
 #include <string>
 #include <utility>
 
-#include "flow/flow_tuning.h"
-#include "flow/standing_delay.h"
 #include "runtime/condition.h"
 
 namespace deed {
@@ -68,12 +66,7 @@ class FairQueue {
     Condition started_;
   };
 
-  struct Backlog {
-    Duration delay{};  // The age of the oldest entry.
-    bool is_standing = false;
-  };
-
-  explicit FairQueue(const FlowTuning& tuning) : tuning_(tuning) {}
+  FairQueue() = default;
   FairQueue(const FairQueue&) = delete;
   FairQueue& operator=(const FairQueue&) = delete;
 
@@ -85,7 +78,8 @@ class FairQueue {
 
   bool HasReadyFlow() const;
   bool HasFlow(const FlowKey& key) const { return flows_.contains(key); }
-  Backlog GetBacklog(const FlowKey& key, TimePoint now) const;
+  // Returns the age of the oldest entry of the flow, or zero.
+  Duration GetDelay(const FlowKey& key, TimePoint now) const;
   size_t size() const { return size_; }
   size_t size_bytes() const { return size_bytes_; }
 
@@ -94,11 +88,9 @@ class FairQueue {
 
   // Exists while it has entries, and is in the ring of its kind while it is ready.
   struct Flow : boost::intrusive::list_base_hook<AutoUnlink> {
-    Flow(FlowKey flow_key, const FlowTuning& tuning)
-        : key(std::move(flow_key)), delay(tuning.target_delay, tuning.interval) {}
+    explicit Flow(FlowKey flow_key) : key(std::move(flow_key)) {}
 
     FlowKey key;
-    StandingDelay delay;
     boost::intrusive::list<Entry> entries;  // Oldest first.
   };
   using Ring = boost::intrusive::list<Flow, VariableTimeSize>;
@@ -106,7 +98,6 @@ class FairQueue {
   Ring& GetRing(const Flow& flow) { return rings_.at(std::to_underlying(flow.key.kind)); }
   void RemoveEntry(Entry& entry);
 
-  const FlowTuning& tuning_;
   std::array<Ring, kKindCount> rings_;
   std::map<FlowKey, Flow> flows_;
   size_t ring_index_ = 0;

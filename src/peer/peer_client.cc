@@ -208,7 +208,7 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   }
   peer->is_in_other_zone = reply.zone() != identity_.zone;
   CountTransfer(*peer, bytes->size());
-  if (reply.is_stalled() && !reply.has_report() && pool_.delay.IsRecovering(runtime_.GetTime())) {
+  if (reply.is_stalled() && !reply.has_report() && pool_.controller->IsRecovering()) {
     // After an outage, each node would otherwise load the logs of all others and seal them.
     runtime_.Count<"node.stall_reports_ignored">();
     reply.set_is_stalled(false);
@@ -236,11 +236,11 @@ void PeerClient::RecordPosition(Peer& peer, const pb::Request& request, const pb
 LinkState PeerClient::GetPathState(const std::string& address) {
   const TimePoint now = runtime_.GetTime();
   // The delays of this thread count as transit, and packs would add to its work.
-  return std::max(pool_.controller->tuning().min_path_state,
-                  pool_.cpu_load->IsScarce(now)
-                      ? LinkState::kSpare
-                      : pool_.controller->link().GetPathState(
-                            now, address.empty() ? nullptr : &GetPeer(address)->path));
+  if (pool_.cpu_load->IsScarce(now)) {
+    return LinkState::kSpare;
+  }
+  return pool_.controller->link().GetPathState(now,
+                                               address.empty() ? nullptr : &GetPeer(address)->path);
 }
 
 Duration PeerClient::GetTailTransit() const {

@@ -3,14 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "flow/standing_delay.h"
+
 namespace deed {
 
 RequestScheduler::Lane::Lane(RequestScheduler& scheduler, size_t requests_per_round,
                              Predicate is_blocked)
     : scheduler_(scheduler),
       requests_per_round_(requests_per_round),
-      is_blocked_(std::move(is_blocked)),
-      queue_(scheduler.tuning_) {}
+      is_blocked_(std::move(is_blocked)) {}
 
 bool RequestScheduler::Lane::TryStart(const FlowKey& key) {
   if (queue_.HasReadyFlow() || is_blocked_(key)) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <string>
 
+#include "flow/flow_tuning.h"
 #include "peer/fair_queue.h"
 #include "runtime/cpu_load.h"
 #include "runtime/task_scope.h"

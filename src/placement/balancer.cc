@@ -28,6 +28,8 @@ constexpr double kMinLoadChange = 10;
 constexpr double kMinNewRouteLoad = 1.5;
 // An evacuation needs the store, so it is pointless to delay the exit during an outage.
 constexpr Duration kMemberListTimeout = 2s;
+// Each receiver of an evacuation reads the tail, so a checkpoint is worth a short delay.
+constexpr Duration kCheckpointTimeout = 1s;
 constexpr size_t kMinKnownPeerCount = 16;
 // Each try avoids the receivers that the one before found to be down or draining.
 constexpr int kMaxFailedEvacuationCount = 3;
@@ -43,6 +45,8 @@ uint64_t GetStateBytes(const ShardLeader& shard) {
   }
   return size_bytes;
 }
+
+bool IsConsolidation(const PlannedMove& move) { return move.request.is_consolidation(); }
 
 bool IsChangeSignificant(double previous, double current) {
   return std::abs(current - previous) > kMinLoadChange + kMinLoadChangeFraction * previous;
@@ -137,6 +141,17 @@ std::vector<LedShard> Balancer::ListActiveShards() const {
   return shards;
 }
 
+// After a start, all leaders find at the same instant that they can merge their logs.
+bool Balancer::IsMergeDue(const std::vector<PlannedMove>& moves) {
+  const TimePoint now = runtime_.GetTime();
+  if (std::ranges::none_of(moves, IsConsolidation)) {
+    merge_time_ = kNoDeadline;
+  } else if (merge_time_ == kNoDeadline) {
+    merge_time_ = now + Duration(runtime_.GenerateBelow(tuning_.max_merge_delay.count() + 1));
+  }
+  return now >= merge_time_;
+}
+
 Task<> Balancer::Rebalance() {
   const TimePoint deadline = runtime_.GetTime() + kMoveTimeout;
   if (dependencies_.policy.is_draining()) {
@@ -148,6 +163,9 @@ Task<> Balancer::Rebalance() {
   }
   MovePlanner planner = CreatePlanner();
   std::vector<PlannedMove> moves = planner.PlanImprovement(ListActiveShards());
+  if (!IsMergeDue(moves)) {
+    std::erase_if(moves, IsConsolidation);
+  }
   is_consolidating_ = !moves.empty() && !planner.is_own_log_needed();
   const absl::Cleanup on_end = [this] { is_consolidating_ = false; };
   const TimePoint start_time = runtime_.GetTime();
@@ -173,6 +191,8 @@ Task<> Balancer::Evacuate(TimePoint deadline) {
     announcement.Spawn(dependencies_.gossip.ExchangeWithMany(
         std::min(deadline, runtime_.GetTime() + kMemberListTimeout),
         /*includes_strangers=*/knows_few_peers));
+    co_await dependencies_.own_log.ShortenTail(
+        std::min(deadline, runtime_.GetTime() + kCheckpointTimeout));
     if (knows_few_peers) {
       co_await announcement.Join();
     }

@@ -57,6 +57,7 @@ class Balancer {
   MovePlanner CreatePlanner() const;
   LedShard DescribeShard(const ShardLeader& shard) const;
   std::vector<LedShard> ListActiveShards() const;
+  bool IsMergeDue(const std::vector<PlannedMove>& moves);
   Task<> Rebalance();
   bool HasMemoryFor(uint64_t state_bytes) const;
 
@@ -64,6 +65,7 @@ class Balancer {
   Runtime& runtime_ = dependencies_.runtime;
   const PlacementTuning& tuning_ = dependencies_.policy.tuning();
   bool is_consolidating_ = false;
+  TimePoint merge_time_ = kNoDeadline;  // Set while the plans would merge the own log.
   std::map<std::string, size_t>
       incoming_counts_;  // Of running moves, by the address of the sender.
   uint64_t incoming_state_bytes_ = 0;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "flow/link_state.h"
+#include "flow/link_monitor.h"
 #include "placement/placement_tuning.h"
 
 namespace deed {

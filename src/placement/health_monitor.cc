@@ -41,7 +41,7 @@ Task<> HealthMonitor::Run() {
         runtime_.AddJitter(congestion_.is_late() ? kSampleInterval / 2 : kSampleInterval);
     co_await SleepUntil(due_time);
     const TimePoint now = runtime_.GetTime();
-    dependencies_.pool.delay.set_log_delay(GetStoreDelay());
+    dependencies_.pool.controller->set_log_delay(GetStoreDelay());
     const bool was_congested = is_congested();
     const uint64_t previous_count = std::exchange(work_count, dependencies_.traffic.work_count());
     congestion_.AddSample(now - due_time, now - start_time, work_count - previous_count,
@@ -61,13 +61,17 @@ Task<> HealthMonitor::Run() {
       network_check_time_ = now + runtime_.AddJitter(tuning_.min_tenure);
     }
     UpdateCapacity(was_congested);
+    // It must not wait for the test writes of the store path, which the same queue delays.
+    if (now >= network_check_time_ && network_checks_.size() == 0 &&
+        dependencies_.policy.degradation().empty()) {
+      network_checks_.Spawn(CheckNetwork());
+    }
     if (checks_.size() > 0) {
       continue;
     }
     if (!dependencies_.policy.degradation().empty()
             ? now >= recovery_time_
-            : congestion_.HasSlowedDown() || now >= network_check_time_ ||
-                  GetStoreDelay() > tuning_.slow_store_delay) {
+            : congestion_.HasSlowedDown() || GetStoreDelay() > tuning_.slow_store_delay) {
       checks_.Spawn(CheckSuspicion());
     } else if (GetStoreDelay() < tuning_.slow_store_delay) {
       check_delay_ = check_delay_ * 9 / 10;
@@ -125,10 +129,6 @@ Task<> HealthMonitor::CheckSuspicion() {
              co_await IsStorePathAnOutlier()) {
     is_store_path_slow_ = true;
     Degrade("its requests to the store are far slower than those of its peers");
-  } else if (!was_degraded && runtime_.GetTime() >= network_check_time_ &&
-             co_await IsNetworkAnOutlier()) {
-    is_network_slow_ = true;
-    Degrade("its calls wait in the network far longer than those of its peers");
   } else if (was_degraded) {
     GetLogger().info("this node is no longer degraded");
     is_store_path_slow_ = is_network_slow_ = false;
@@ -136,6 +136,15 @@ Task<> HealthMonitor::CheckSuspicion() {
   } else {
     check_delay_ = std::clamp(2 * check_delay_, kMinCheckDelay, kMaxCheckDelay);
     co_await Sleep(runtime_, check_delay_);
+  }
+}
+
+Task<> HealthMonitor::CheckNetwork() {
+  if (co_await IsNetworkAnOutlier()) {
+    is_network_slow_ = true;
+    Degrade("its calls wait in the network far longer than those of its peers");
+  } else {
+    co_await Sleep(runtime_, tuning_.min_tenure / 2);
   }
 }
 

@@ -55,6 +55,7 @@ class HealthMonitor {
  private:
   void UpdateCapacity(bool was_congested);
   Task<> CheckSuspicion();
+  Task<> CheckNetwork();
   bool IsThreadSlowUnderLoad();
   Task<bool> IsThreadAnOutlier();
   Task<bool> IsNetworkAnOutlier();
@@ -79,6 +80,7 @@ class HealthMonitor {
   Duration check_delay_{};
   Condition changed_;
   TaskScope checks_{runtime_};
+  TaskScope network_checks_{runtime_};
 };
 
 }  // namespace deed

@@ -113,6 +113,11 @@ Task<Status> LeaderDirectory::ReclaimIfAbandoned(ShardId shard, uint64_t release
       (session->Find(shard) != nullptr || session->HasReleased(shard, current.term()))) {
     co_return Status();
   }
+  // No node has bound the next term, so an unloading is only slow, and must not be undone.
+  if (const pb::Route* successor = session == nullptr ? nullptr : session->FindSuccessor(shard);
+      current.term() == released_term && successor != nullptr && successor->address().empty()) {
+    co_return Status();
+  }
   if (current.term() > released_term && binding.peer_address() != own_address_) {
     DEED_CO_ASSIGN_OR_RETURN(const Revision<pb::Head> head,
                              co_await ReadRegister<pb::Head>(
@@ -141,7 +146,8 @@ Task<Status> LeaderDirectory::AwaitSuccessor(ShardId shard, std::string leader_a
     request.message.set_await_route(true);
     const Result<pb::Reply> reply = co_await dependencies_.peers.Call(
         address, request, runtime_.GetTime() + kBackgroundTimeout);
-    if (reply.ok()) {
+    // A successor that knows no other leader may have declined the takeover.
+    if (reply.ok() && reply->has_route() && reply->route().address() != leader_address) {
       AddHint(shard, reply->route());
       break;
     }

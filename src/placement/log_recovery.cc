@@ -123,10 +123,13 @@ Task<Result<bool>> LogRecovery::ObserveStalledWriter(TimePoint deadline) {
   const TimePoint start_time = runtime_.GetTime();
   DEED_CO_RETURN_IF_ERROR(co_await dependencies_.store_check.Write(deadline));
   // Without two zonal buckets, no seal succeeds, and a fence would only delay the writer's return.
-  if (ZonalStore* const zonal = GetZonalStore(pool_);
-      zonal != nullptr && !co_await zonal->HasQuorum(GetZonalSetNumber(log_), deadline)) {
-    detector_.reset();
-    co_return false;
+  if (ZonalStore* const zonal = GetZonalStore(pool_)) {
+    // This node may not have read the description of the set yet.
+    DEED_CO_ASSIGN_OR_RETURN(const BucketSet* const set, co_await zonal->FindSet(log_, deadline));
+    if (set != nullptr && !co_await zonal->HasQuorum(GetZonalSetNumber(log_), deadline)) {
+      detector_.reset();
+      co_return false;
+    }
   }
   co_return detector_->Observe({.start_time = start_time,
                                 .end_time = runtime_.GetTime(),
@@ -136,12 +139,13 @@ Task<Result<bool>> LogRecovery::ObserveStalledWriter(TimePoint deadline) {
 
 Task<Result<bool>> LogRecovery::ObserveSilentWriter(TimePoint deadline) {
   const PlacementTuning& tuning = dependencies_.tuning;
-  // A process that has exited answers no request, so its log only needs to stand still.
-  const bool has_advanced = detector_ && detector_->has_advanced();
-  const bool appears_exited = requested_terms_.empty() && !has_advanced &&
+  // A process that has exited answers no request, so its log only needs to stand still. The writes
+  // that it had in flight may still advance the log once.
+  const int advance_count = detector_ ? detector_->advance_count() : 0;
+  const bool appears_exited = requested_terms_.empty() && advance_count <= 1 &&
                               dependencies_.peers.AppearsExited(writer_address_);
   // Further requests wait for a sign of life. Otherwise they would contend with the fence.
-  if (!appears_exited && (requested_terms_.empty() || has_advanced) &&
+  if (!appears_exited && (requested_terms_.empty() || advance_count > 0) &&
       !std::ranges::includes(requested_terms_, terms_)) {
     DEED_CO_RETURN_IF_ERROR(co_await RequestReleases(deadline));
     detector_.emplace(FailureDetector::Timeouts{tuning.seal_grace, tuning.release_timeout});
@@ -164,7 +168,7 @@ Task<Result<bool>> LogRecovery::ObserveSilentWriter(TimePoint deadline) {
   }
   // A writer may remove the request for a term that it has not adopted yet, such as after a late
   // binding. The repetition restarts no timeout, since it may never adopt that term.
-  if (detector_->has_advanced() && HasLostRequest(*view)) {
+  if (detector_->advance_count() > 0 && HasLostRequest(*view)) {
     runtime_.Count<"node.release_requests_repeated">();
     DEED_CO_RETURN_IF_ERROR(co_await RequestReleases(deadline));
   }

@@ -115,11 +115,12 @@ std::vector<std::string> MemberTable::RankSuccessors(const std::string& address,
     }
   }
   std::ranges::sort(ranks);
-  const auto zone_mate = std::ranges::find_if(ranks, [&](const auto& rank) {
-    return leader != nullptr && !std::get<0>(rank) && std::get<2>(rank)->zone() == leader->zone();
+  // If the whole zone has failed, a first choice in it would cost each caller another ping timeout.
+  const auto other_zone = std::ranges::find_if(ranks, [&](const auto& rank) {
+    return leader != nullptr && !std::get<0>(rank) && std::get<2>(rank)->zone() != leader->zone();
   });
-  if (zone_mate != ranks.end()) {
-    std::rotate(ranks.begin(), zone_mate, zone_mate + 1);
+  if (other_zone != ranks.end()) {
+    std::rotate(ranks.begin(), other_zone, other_zone + 1);
   }
   std::vector<std::string> addresses;
   for (size_t index = 0; index < std::min(ranks.size(), kMaxSuccessorCount); ++index) {

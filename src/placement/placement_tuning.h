@@ -32,6 +32,9 @@ struct PlacementTuning {
   Duration min_uncongested_duration = 5s;
   // and not for this long after it has had a queue. Shards move to their writers meanwhile.
   Duration scarcity_duration = 60s;
+  // A leader then waits for a random time of up to this. A move pauses its callers for about 250
+  // ms, so under 2% of the fleet's calls meet one. See journal/planned-moves.md.
+  Duration max_merge_delay = 12s;
   // Above this load a log writes at its flush interval, so further records cost no requests.
   double busy_load = 80;
 

@@ -108,6 +108,10 @@ Task<Result<Takeover::State>> Takeover::Delegate(TimePoint deadline) {
     co_return State::kReadingBinding;
   }
   delegated_address_ = suspect_address_;
+  // A reset call does not show an exit. A refused ping does, which saves the release request.
+  if (delegated_address_ != own_address_ && !dependencies_.peers.HasFailed(delegated_address_)) {
+    co_await dependencies_.peers.IsReachable(delegated_address_);
+  }
   const std::optional<std::string> successor = co_await SelectSuccessor(delegated_address_);
   if (!successor || goal_ != Goal::kAnyLeader) {
     co_return State::kReadingBinding;
@@ -130,6 +134,11 @@ Task<Result<Takeover::State>> Takeover::Delegate(TimePoint deadline) {
     suspect_address_.clear();
   } else if (reply && dependencies_.peers.HasFailed(*successor)) {
     co_return runtime_.GetTime() < deadline_ ? State::kDelegating : State::kReadingBinding;
+  } else if (reply && reply->ok() && (*reply)->code() == pb::Reply::NOT_LEADER) {
+    // Gossip has not shown yet that it is draining. If its callers did not ask the next successor,
+    // each of them would load the log.
+    draining_successors_.insert(*successor);
+    co_return State::kDelegating;
   }
   co_return State::kReadingBinding;
 }
@@ -138,8 +147,9 @@ Task<Result<Takeover::State>> Takeover::Delegate(TimePoint deadline) {
 Task<std::optional<std::string>> Takeover::SelectSuccessor(std::string leader_address) {
   std::vector<std::string> addresses = dependencies_.members.RankSuccessors(leader_address, shard_);
   addresses.erase(std::ranges::find(addresses, own_address_), addresses.end());
-  std::erase_if(addresses,
-                [&](const std::string& address) { return dependencies_.peers.HasFailed(address); });
+  std::erase_if(addresses, [&](const std::string& address) {
+    return dependencies_.peers.HasFailed(address) || draining_successors_.contains(address);
+  });
   TaskScope scope(runtime_);
   std::vector<Future<bool>> pings;
   pings.reserve(addresses.size());
@@ -273,20 +283,18 @@ Task<Result<Takeover::State>> Takeover::AskForRelease(TimePoint deadline) {
   if (!is_current) {
     co_return State::kProbingLeader;
   }
-  const std::shared_ptr<LogTail> tail = loader_.GetCurrentTail();
   PeerRequest request;
   request.message.set_namespace_name(shard_.namespace_name());
   request.message.set_release_term(loaded_term_);
   request.message.set_successor_address(own_address_);
-  // The reply proves nothing. The loader looks for the release in the log.
   const Result<pb::Reply> reply =
       co_await dependencies_.peers.Call(binding_.value.peer_address(), request, deadline);
-  DEED_CO_RETURN_IF_ERROR(
-      (co_await (IsOk(reply) &&
-                         reply->own_position().log_id() == GetCurrentTerm(binding_.value).log_id()
-                     ? tail->ReadUpTo(reply->own_position().position(), deadline)
-                     : tail->PollView(deadline)))
-          .status());
+  // S10: like the answer to an operation, this one shows that its record is in effect.
+  if (IsOk(reply) && reply->own_position().log_id() == GetCurrentTerm(binding_.value).log_id()) {
+    release_position_ = reply->own_position().position();
+    co_return State::kBinding;
+  }
+  DEED_CO_RETURN_IF_ERROR((co_await loader_.GetCurrentTail()->PollView(deadline)).status());
   DEED_CO_RETURN_IF_ERROR(co_await loader_.CatchUp(deadline));
   co_return loader_.IsTermEnded() ? State::kBinding : State::kReadingBinding;
 }
@@ -367,7 +375,10 @@ Task<Result<Takeover::State>> Takeover::RecoverOwnTerm(TimePoint deadline) {
   // An earlier attempt of this log was unresolved. No other writer stores this log's id.
   runtime_.Count<"node.late_bindings_adopted">();
   Result<MarkerRevision> marker = co_await ReadMarker(loaded_term_, deadline);
-  co_return co_await PromoteReplica(loader_.TakeReplica(), std::exchange(loaded_term_, 0),
+  const bool is_new_shard = loader_.state().last_index() == 0;
+  const Future<Result<ShardReplica>> replica;
+  replica.Set(loader_.TakeReplica());
+  co_return co_await PromoteReplica(replica, is_new_shard, std::exchange(loaded_term_, 0),
                                     std::move(marker), deadline);
 }
 
@@ -386,8 +397,8 @@ Task<Result<bool>> Takeover::LoadReplica(TimePoint deadline) {
 }
 
 Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
-  DEED_CHECK(loader_.IsTermEnded());  // S10
-  ShardReplica replica = loader_.TakeReplica();
+  DEED_CHECK(release_position_ || loader_.IsTermEnded());  // S10
+  const bool is_new_shard = loader_.state().last_index() == 0;
   loaded_term_ = 0;
   if (loader_.binding().exists()) {
     binding_ = loader_.binding();
@@ -408,6 +419,8 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
   const auto retention = session_->head().RetainRequests(shard_.namespace_name(), term);
   TaskScope scope(runtime_);
   const auto marker = SpawnFuture(scope, ReadMarker(term, deadline));
+  const auto replica =
+      SpawnFuture(scope, TakeFinalReplica(std::exchange(release_position_, {}), deadline));
   DEED_CO_ASSIGN_OR_RETURN(binding_,
                            co_await UpdateBinding(pool_, shard_, add_term, deadline, binding_));
   dependencies_.bindings.Add(shard_, binding_);
@@ -420,10 +433,30 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
            fmt::format("from {} to {}", previous_address, own_address_),
            "the leader had exited, stalled or stopped answering"});
     }
-    co_return co_await PromoteReplica(std::move(replica), term, co_await marker.Take(), deadline);
+    co_return co_await PromoteReplica(replica, is_new_shard, term, co_await marker.Take(),
+                                      deadline);
   }
   runtime_.Count<"node.binding_conflicts">();
   co_return State::kProbingLeader;
+}
+
+// The read of the last segments overlaps the writes that bind the next term. If it fails after
+// them, RecoverOwnTerm loads both terms.
+Task<Result<ShardReplica>> Takeover::TakeFinalReplica(std::optional<uint64_t> release_position,
+                                                      TimePoint deadline) {
+  if (!release_position) {
+    co_return loader_.TakeReplica();
+  }
+  const uint64_t term = GetCurrentTerm(loader_.binding().value).term();
+  const std::shared_ptr<LogTail> tail = loader_.GetCurrentTail();
+  DEED_CO_RETURN_IF_ERROR((co_await tail->ReadUpTo(*release_position, deadline)).status());
+  DEED_CO_RETURN_IF_ERROR(co_await loader_.CatchUp(deadline));
+  ShardReplica replica = loader_.TakeReplica();
+  if (replica.term() != term || !replica.is_released()) {
+    co_return MakeError(StatusCode::kUnavailable, "the load of {} has not ended at its term {}",
+                        QuoteText(shard_.namespace_name()), term);
+  }
+  co_return replica;
 }
 
 Task<Result<MarkerRevision>> Takeover::ReadMarker(uint64_t term, TimePoint deadline) {
@@ -434,18 +467,18 @@ Task<Result<MarkerRevision>> Takeover::ReadMarker(uint64_t term, TimePoint deadl
       pool_, GetBindingMarkerKey(shard_.namespace_name()), deadline);
 }
 
-Task<Result<Takeover::State>> Takeover::PromoteReplica(ShardReplica replica, uint64_t term,
+Task<Result<Takeover::State>> Takeover::PromoteReplica(Future<Result<ShardReplica>> final_replica,
+                                                       bool is_new_shard, uint64_t term,
                                                        Result<MarkerRevision> marker,
                                                        TimePoint deadline) {
   // S99: the binding decides nothing if the store has ignored its condition.
   TaskScope scope(runtime_);
   const Future<Status> check =
       SpawnFuture(scope, dependencies_.conditions.VerifyConditions(deadline));
-  // Otherwise an earlier leader created the marker.
-  const bool is_new_shard = replica.state().last_index() == 0;
   DEED_CO_RETURN_IF_ERROR(co_await RecordServedTerm(pool_, shard_, term, session_->log(),
                                                     std::move(marker), is_new_shard, deadline));
   DEED_CO_RETURN_IF_ERROR(co_await check.Take());
+  DEED_CO_ASSIGN_OR_RETURN(ShardReplica replica, co_await final_replica.Take());
   session_->Adopt(std::move(replica), term);
   co_return State::kProbingLeader;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "leader/own_log.h"
@@ -37,7 +38,7 @@ class Takeover {
     kAnyLeader,    // Leaves the replacement of a failed leader to that leader's successor.
     kReplacement,  // Replaces a failed leader with this node.
     // Takes the shard from a working leader too. It asks for the release after the load, so the
-    // shard is without a leader only while the last segments are read.
+    // shard is without a leader only for the writes of the release, the binding and the marker.
     kLocalLeader,
     kSealLeader,  // The same by a seal, for which the leader has asked.
   };
@@ -100,9 +101,13 @@ class Takeover {
   Task<Result<State>> FollowRecovery(LogRecovery& recovery, TimePoint deadline);
   // Returns false if the binding has a later term.
   Task<Result<bool>> LoadReplica(TimePoint deadline);
+  Task<Result<ShardReplica>> TakeFinalReplica(std::optional<uint64_t> release_position,
+                                              TimePoint deadline);
   Task<Result<MarkerRevision>> ReadMarker(uint64_t term, TimePoint deadline);
-  Task<Result<State>> PromoteReplica(ShardReplica replica, uint64_t term,
-                                     Result<MarkerRevision> marker, TimePoint deadline);
+  // Unless `is_new_shard`, an earlier leader has created the marker.
+  Task<Result<State>> PromoteReplica(Future<Result<ShardReplica>> final_replica, bool is_new_shard,
+                                     uint64_t term, Result<MarkerRevision> marker,
+                                     TimePoint deadline);
   State ReplaceLeader();
   Route GetBoundRoute() const;
   bool IsBoundToOwnLog() const;
@@ -124,10 +129,13 @@ class Takeover {
   bool is_planned_move_ = false;
   uint64_t first_probed_term_ = 0;
   uint64_t loaded_term_ = 0;
+  // Set for kBinding if the leader has reported its release, which the replica still lacks.
+  std::optional<uint64_t> release_position_;
   std::string suspect_address_;
   std::string sender_address_;
   std::string restarted_address_;  // The last restarted leader that was probed.
   std::string delegated_address_;  // The last leader whose replacement was left to its successor.
+  std::set<std::string> draining_successors_;  // Those that have declined that.
   // The term that a released leader's successor is to bind, and the time that it has for that.
   uint64_t awaited_term_ = 0;
   TimePoint move_deadline_;

@@ -193,7 +193,8 @@ Task<Status> RotateSecret(PoolAccess& pool, TimePoint deadline) {
       {ObjectKind::kPeerSecret, GenerateSecret(pool.runtime).SerializeAsString()}, deadline);
 }
 
-Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoint deadline) {
+Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoint deadline,
+                                  StoreCheckTime check_time) {
   const bool is_read_only = options.mode == NodeMode::kReadOnly;
   const TimePoint initial_deadline = deadline;
   const pb::Pool requested = EncodeSettings(pool, options.pool_settings);
@@ -217,6 +218,9 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
                           "publish a part to create it");
     }
     settings = co_await CreatePool(pool, requested, deadline);
+  } else if (settings.ok() && !is_read_only && check_time == StoreCheckTime::kBeforeFirstWrite) {
+    CheckStoreBeforeWrites(pool);
+    DEED_CO_RETURN_IF_ERROR(co_await CheckStoreAcceptsWrites(pool, deadline));
   } else if (settings.ok() && !is_read_only) {
     // S28: before any write, since a seal on such a store could replace a committed segment.
     DEED_CO_RETURN_IF_ERROR(co_await CheckStoreSafety(pool, deadline));

@@ -17,10 +17,17 @@ struct OpenedPool {
   Duration probe_transfer_time{};
 };
 
+// When a writer first checks the store of an existing pool (S28).
+enum class StoreCheckTime : uint8_t {
+  kAtOpen,
+  // For a transient process that expects to write only introductions. It saves four round trips.
+  kBeforeFirstWrite,
+};
+
 // Reads the pool. If `options` permits it, creates a missing pool with
-// `options.pool_settings` after the store has passed the probe. A writer first checks the store
-// of an existing pool (S28).
-Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoint deadline);
+// `options.pool_settings` after the store has passed the probe.
+Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoint deadline,
+                                  StoreCheckTime check_time = StoreCheckTime::kAtOpen);
 
 // Reads the pool again, and stops the process if it is gone or has another id (S27).
 Task<Status> CheckPoolExists(PoolAccess& pool, TimePoint deadline);

@@ -309,6 +309,14 @@ void CheckStoreBeforeWrites(PoolAccess& pool) {
                                             std::make_shared<TimePoint>(TimePoint::min())));
 }
 
+Task<Status> CheckStoreAcceptsWrites(PoolAccess& pool, TimePoint deadline) {
+  ProbeObjects objects(pool);
+  DEED_CO_RETURN_IF_ERROR(
+      (co_await CreateProbeRegister(pool, objects.CreateKey(), deadline)).status());
+  std::ignore = co_await objects.DeleteAll();
+  co_return Status();
+}
+
 Task<> MonitorStoreSafety(PoolAccess& pool, StoreMonitorTuning tuning) {
   for (uint64_t round = 1; pool.guard->status().ok(); ++round) {
     co_await Sleep(pool.runtime, pool.runtime.AddJitter(tuning.interval));

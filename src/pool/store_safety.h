@@ -38,9 +38,12 @@ Status MakeAcceptedWriteDefect(const Attempt& false_write);
 // StoreMonitorTuning.
 Task<Status> ConfirmStoreDefect(PoolAccess& pool, Status check_status, Duration timeout);
 
-// For a read-only process, which runs no monitor, but writes for an operator's command or to decide
-// a zonal slot. Each such write then follows a CheckStoreSafety from the last minute.
+// For a process that reads, but may write for an operator's command or to decide a zonal slot. Each
+// write outside `probe/` then follows a CheckStoreSafety from the last minute.
 void CheckStoreBeforeWrites(PoolAccess& pool);
+
+// Creates a temporary key and deletes it. It proves nothing about the store's conditions.
+Task<Status> CheckStoreAcceptsWrites(PoolAccess& pool, TimePoint deadline);
 
 struct StoreMonitorTuning {
   Duration interval = 60s;  // The mean.

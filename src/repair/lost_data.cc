@@ -60,7 +60,8 @@ class ShardDiscarder {
  private:
   Task<Result<std::vector<PartProblems>>> FindLostParts() {
     context_.report = {};
-    DEED_CO_RETURN_IF_ERROR(co_await VerifyData(context_, {shard_.namespace_name()}));
+    DEED_CO_RETURN_IF_ERROR(
+        co_await VerifyData(context_, {shard_.namespace_name()}, SweepScope::kNamedShards));
     std::map<std::pair<std::string, std::string>, PartProblems> versions;
     for (FsckProblem& problem : context_.report.problems) {
       if (IsLostPart(problem)) {

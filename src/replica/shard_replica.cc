@@ -89,6 +89,10 @@ Status ShardReplica::ApplyPiece(DecodedPiece piece) {
     }
     piece.other_fields.set_last_index(last_index);
     AddUnknownShadows(piece.other_fields);
+    // The runs precede their shadows in a snapshot, and may have been in the lost piece.
+    if (state_.part_table().runs().empty() && piece.other_fields.catalog_runs().empty()) {
+      piece.other_fields.clear_shadows();
+    }
   }
 
   OmitAppliedRemovals(overlapping_names_, state_.part_table(), piece.other_fields);

@@ -76,8 +76,8 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
   request.message.set_route_term(route.term);
   const TimePoint send_time = runtime_.GetTime();
   if (is_delayed && request.message.has_execute()) {
-    request.message.set_offered_load(static_cast<float>(admission_.demand().RecordArrival(
-        std::string(GetNamespaceOfShard(key.namespace_name)), 0, send_time)));
+    request.message.set_offered_load(static_cast<float>(
+        admission_.RecordArrival(std::string(GetNamespaceOfShard(key.namespace_name)), 0)));
   }
   Result<pb::Reply> reply = co_await peers_.Call(route.address, request, deadline);
   const TimePoint now = runtime_.GetTime();

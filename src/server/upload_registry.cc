@@ -14,8 +14,10 @@ namespace {
 
 constexpr size_t kMaxLookupsInFlight = 8;
 
-uint64_t CountUploadBytes(uint64_t part_bytes, uint64_t manifest_bytes) {
-  return std::min(part_bytes, kNonBlockingPartBytes) + manifest_bytes;
+uint64_t CountUploadBytes(const UploadLimits& limits, uint64_t part_bytes,
+                          uint64_t manifest_bytes) {
+  return std::max(limits.min_counted_bytes,
+                  std::min(part_bytes, kNonBlockingPartBytes) + manifest_bytes);
 }
 
 }  // namespace
@@ -30,7 +32,7 @@ UploadRegistry::UploadRegistry(Runtime& runtime, UploadLimits limits, CommitLook
 
 Status UploadRegistry::Add(const std::string& upload_id, Upload upload, uint64_t part_bytes,
                            uint64_t manifest_bytes, const std::string& owner) {
-  const uint64_t bytes = CountUploadBytes(part_bytes, manifest_bytes);
+  const uint64_t bytes = CountUploadBytes(limits_, part_bytes, manifest_bytes);
   if (!DisplaceIdleUploads(owner, bytes)) {
     return MakeError(StatusCode::kOverloaded,
                      "staged uploads reach the limit of {} uploads or {} buffered bytes; commit or "
@@ -99,7 +101,7 @@ void UploadRegistry::FinishOpenUpload(const std::string& upload_id, Upload uploa
   if (Entry* entry = RenewEntry(upload_id); entry != nullptr && entry->open_upload != nullptr) {
     entry->open_upload = nullptr;
     entry->upload = std::move(upload);
-    SetCountedBytes(*entry, CountUploadBytes(part_bytes, manifest_bytes));
+    SetCountedBytes(*entry, CountUploadBytes(limits_, part_bytes, manifest_bytes));
   }
 }
 

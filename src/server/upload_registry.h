@@ -17,10 +17,13 @@ namespace deed {
 class OpenUpload;
 
 struct UploadLimits {
-  size_t max_count = 10'000;
+  // `max_bytes` is usually reached first. A client's backlog often stages the first upload of every
+  // transaction before any second one, so a lower count would block it with memory to spare.
+  size_t max_count = 100'000;
   // Bounds the node's buffer space that staged uploads can occupy. An upload counts with at most
   // kNonBlockingPartBytes of its files, because the rest moves to the store.
   uint64_t max_bytes = uint64_t{128} << 20;
+  uint64_t min_counted_bytes = 0;  // Of an upload, which covers its overhead.
   std::chrono::milliseconds idle_timeout = std::chrono::hours(1);
   // At a limit, a new upload displaces those that have been idle for this long. A transaction may
   // wait as long for its admission, and its uploads are idle until then.

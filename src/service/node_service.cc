@@ -8,6 +8,7 @@
 #include "attempt/store_controller.h"
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/resolved_size.h"
 #include "data/disk_cache.h"
 #include "data/part_locations.h"
 #include "deed/limits.h"
@@ -53,10 +54,9 @@ Task<Status> AppendRange(const pb::File& file, uint64_t offset, std::string_view
   co_return co_await writer.Append(bytes, timeout);
 }
 
-// A node accepts no part that it could not resolve. The reply to a resolve shares the overdraft
-// with the manifest, and has less than half of its size.
 EncoderOptions LimitToBudget(EncoderOptions options, const MemoryBudget& budget) {
-  options.max_resolved_bytes = budget.GetMaxReservationBytes(MemoryClass::kManifest) / 3 * 2;
+  options.max_resolved_bytes =
+      GetMaxResolvedBytes(budget.GetMaxReservationBytes(MemoryClass::kManifest));
   return options;
 }
 

@@ -4,27 +4,12 @@
 #include <utility>
 
 #include "data/part_locations.h"
-#include "data/resolved_size.h"
 
 namespace deed {
 namespace {
 
 // Up to this size, the connection limit is the bound, and a request never waits.
 constexpr uint64_t kMaxUnreservedBytes = uint64_t{64} << 10;
-
-uint64_t EstimateSizeBytes(const Part& part) {
-  ManifestCounts counts{.name_bytes = part.info.name.size(), .file_count = part.files.size()};
-  for (const FileInfo& file : part.files) {
-    counts.path_bytes += file.path.size();
-  }
-  if (part.locations != nullptr) {
-    counts.extent_and_span_count = part.locations->spans.size();
-    for (const pb::File& file : part.locations->files.files()) {
-      counts.extent_and_span_count += file.extents_size();
-    }
-  }
-  return EstimateResolvedBytes(counts);
-}
 
 }  // namespace
 
@@ -47,7 +32,7 @@ SharedPart PartCache::FindOnlyVersion(const std::string& namespace_name, const s
 
 PartCache::Admission PartCache::Add(Part part, TimePoint now, MemoryReservation reservation) {
   Key key{part.namespace_name, part.info.name, part.info.version};
-  const uint64_t size = EstimateSizeBytes(part);
+  const uint64_t size = EstimateResolvedBytes(part);
   Entry added{std::make_shared<Part>(std::move(part)), size, now + max_age_};
   EvictEntries(now);
   const auto [cached, is_new] = entries_.try_emplace(std::move(key), added);

@@ -85,20 +85,6 @@ class DroppedParts {
       latest_drops_;
 };
 
-// Returns the positions of a state, unless it is that of a time in a split namespace.
-std::optional<pb::DropFence> GetStateFence(const pb::RevisionToken& revision) {
-  if (revision.has_max_time_ms()) {
-    return std::nullopt;
-  }
-  pb::DropFence fence;
-  for (const pb::RevisionToken::Shard& shard : revision.shards()) {
-    const auto number = static_cast<int>(shard.id());
-    fence.mutable_indexes()->Resize(std::max(fence.indexes_size(), number + 1), 0);
-    fence.set_indexes(number, shard.position().index());
-  }
-  return fence;
-}
-
 class Restorer {
  public:
   Restorer(Runtime& runtime, NodeCore& core, const PartStager& stage_part, RestoreRequest request,
@@ -185,6 +171,7 @@ class Restorer {
     request_.restarts = request_.restarts && !legacy_.HasCall();
     start_fence_ = drops_.fence;
     DEED_CO_ASSIGN_OR_RETURN(report_, co_await FindPoint());
+    DEED_CO_RETURN_IF_ERROR(co_await successors_.Open(report_.revision));
     DEED_CO_RETURN_IF_ERROR(co_await SelectRun());
     DEED_CO_RETURN_IF_ERROR(co_await CheckLegacyContinuation());
     co_return co_await ClaimCallId();
@@ -299,8 +286,6 @@ class Restorer {
     std::vector<AbsentPart> parts;
     std::vector<ExistingPart> pairs;
     std::vector<std::string> unrecorded_names;
-    std::optional<std::string> undropped_name;  // The first of them that no drop has covered.
-    const std::optional<pb::DropFence> state_fence = GetStateFence(record_.run().revision());
     for (size_t index = 0; index < page.size(); ++index) {
       const PartInfo& part = page[index];
       DEED_CO_ASSIGN_OR_RETURN(const PartInfo* existing, co_await target.SeekTo(part.name));
@@ -319,40 +304,16 @@ class Restorer {
         parts.push_back({part});
         if (!is_restarted && !record_.run().restarts()) {
           unrecorded_names.push_back(part.name);
-          if (!undropped_name && (!state_fence || !dropped.IsDroppedSince(*state_fence, part))) {
-            undropped_name = part.name;
-          }
         }
       } else if (record_.run().requires_processed_names()) {
         co_return MakeRemovedError(part.name);
       }
     }
     DEED_CO_RETURN_IF_ERROR(co_await CheckLegacyRecords(unrecorded_names));
-    DEED_CO_RETURN_IF_ERROR(
-        co_await CheckSuccessors(std::move(unrecorded_names), std::move(undropped_name)));
+    DEED_CO_RETURN_IF_ERROR(co_await successors_.CheckAbsentNames(unrecorded_names));
     DEED_CO_RETURN_IF_ERROR(co_await CompareParts(core_, request_, pairs));
     DEED_CO_RETURN_IF_ERROR(co_await PrepareCopies(std::move(previous_parts), parts));
     co_return parts;
-  }
-
-  // Without `keeps_existing`, the check of the target has found any successor.
-  Task<Status> CheckSuccessors(std::vector<std::string> absent_names,
-                               std::optional<std::string> undropped_name) {
-    if (absent_names.empty() || !request_.keeps_existing) {
-      co_return Status();
-    }
-    if (!successors_) {
-      successors_.emplace(runtime_, core_, request_, report_.revision);
-      DEED_CO_ASSIGN_OR_RETURN(is_transferred_, co_await successors_->ReadIsTransferred());
-      if (is_transferred_) {  // The check covers all pages.
-        co_return co_await successors_->RequireNoOtherParts(absent_names.front());
-      }
-    }
-    if (is_transferred_ || request_.namespace_name != request_.to_namespace) {
-      co_return Status();
-    }
-    co_return co_await successors_->CheckAbsentNames(std::move(absent_names),
-                                                     std::move(undropped_name));
   }
 
   // Version 0.4 kept no history of drops, so an absent name is not known to be merged.
@@ -518,13 +479,12 @@ class Restorer {
   RestoreCopier copier_;
   RestoreRecord record_{runtime_, core_, request_};
   LegacyRestoreRecords legacy_;
-  std::optional<SuccessorCheck> successors_;
+  SuccessorCheck successors_{runtime_, core_, request_, record_};
   ShardDrops drops_;           // Of the target.
   pb::DropFence start_fence_;  // Its positions at the start of this request.
   std::optional<std::pair<Backoff, TimePoint>> conflicts_;  // Those since the last progress.
   RestoreReport report_;
   std::string last_name_ = request_.start_after;  // Of the parts that `report_` counts.
-  bool is_transferred_ = false;
   bool is_complete_ = false;
   bool has_stale_point_ = false;
   uint64_t bound_count_ = 0;

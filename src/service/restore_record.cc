@@ -19,6 +19,7 @@ namespace deed {
 namespace {
 
 constexpr const char* kRunAttribute = "run";
+constexpr const char* kGuardPrefix = "target-";
 
 class EmptyUpload final : public StagedUpload {
  public:
@@ -31,6 +32,12 @@ class EmptyUpload final : public StagedUpload {
  private:
   StagedContent content_;
 };
+
+// The pool id keeps the records of a copied namespace from applying to another pool.
+std::string GetGuardName(const std::string& pool_id, const std::string& target_namespace) {
+  return kGuardPrefix +
+         EncodeHex(ViewBytes(ComputeSha256(pool_id + target_namespace)).substr(0, 16));
+}
 
 bool HaveSameRevision(const pb::RestoreRun& a, const pb::RestoreRun& b) {
   return a.source_namespace() == b.source_namespace() &&
@@ -47,6 +54,27 @@ bool HaveSameState(const pb::RestoreRun& a, const pb::RestoreRun& b) {
 bool MayOverlap(const pb::RestoreRun& run, std::string_view prefix) {
   return GetNameSize(run.prefix_digest()) > prefix.size() ||
          HasPrefixWithDigest(prefix, run.prefix_digest());
+}
+
+// Returns true if `run` began after the state that `other` restores.
+bool BeganAfterState(const pb::RestoreRun& run, const pb::RestoreRun& other) {
+  return std::ranges::any_of(other.revision().shards(), [&](const auto& shard) {
+    return GetFenceIndex(run.start_fence(), shard.id()) > shard.position().index();
+  });
+}
+
+bool IsFinishedWithoutParts(const pb::RestoreRun& run) {
+  return run.is_finished() && run.part_count() == 0;
+}
+
+// A guard gives an empty run.
+Result<pb::RestoreRun> ParseRun(const PartInfo& part) {
+  pb::RestoreRun run;
+  if (!run.ParseFromString(part.attributes.value_or(Attributes())[kRunAttribute])) {
+    return MakeError(StatusCode::kCorrupt, "part {} of namespace {} is not a restore's run",
+                     QuoteText(part.name), QuoteText(kRestoreNamespace));
+  }
+  return run;
 }
 
 pb::RestoreRun ExtendRun(pb::RestoreRun run, std::span<const PartInfo> parts, bool is_last) {
@@ -75,15 +103,12 @@ std::string FormatSelector(const RestoreRequest& request) {
   return request.time_ms ? fmt::format("at {}", *request.time_ms) : "";
 }
 
-// The pool id keeps the records of a copied namespace from applying to another pool.
 RestoreRecord::RestoreRecord(Runtime& runtime, NodeCore& core, const RestoreRequest& request)
     : runtime_(runtime),
       core_(core),
       request_(request),
       pool_id_(GetPoolIdBytes(core)),
-      guard_name_(
-          "target-" +
-          EncodeHex(ViewBytes(ComputeSha256(pool_id_ + request.to_namespace)).substr(0, 16))),
+      guard_name_(GetGuardName(pool_id_, request.to_namespace)),
       run_name_(guard_name_ + "-" + EncodeHex(ViewBytes(runtime.GenerateBytes<8>()))),
       last_name_(request.start_after),
       names_{{ComputeNameDigest(request.start_after), request.start_after}} {}
@@ -102,11 +127,7 @@ Task<Status> RestoreRecord::Load() {
       if (part.name == guard_name_) {
         continue;
       }
-      pb::RestoreRun run;
-      if (!run.ParseFromString(part.attributes.value_or(Attributes())[kRunAttribute])) {
-        co_return MakeError(StatusCode::kCorrupt, "part {} of namespace {} is not a restore's run",
-                            QuoteText(part.name), QuoteText(kRestoreNamespace));
-      }
+      DEED_CO_ASSIGN_OR_RETURN(const pb::RestoreRun run, ParseRun(part));
       (run.sequence() == 0 ? unstarted_runs_ : runs_).push_back({part.name, run});
     }
   }
@@ -147,6 +168,7 @@ Task<Status> RestoreRecord::SelectRun(RestoreReport point, pb::DropFence fence) 
     run_.set_requires_processed_names(requires_names);
     run_.set_other_runs_digest(other_runs_digest);
     last_name_ = request_.start_after;
+    DemoteSupersededUndos();
     co_return Status();
   }
   // A request with another key extends a copy, so that the record keeps both keys.
@@ -154,6 +176,7 @@ Task<Status> RestoreRecord::SelectRun(RestoreReport point, pb::DropFence fence) 
   run_name_ = is_run_stored_ ? continued->name : run_name_;
   const std::string call_id = std::exchange(run_, continued->run).call_id();
   run_.set_call_id(call_id);
+  DemoteSupersededUndos();
   if (!run_.is_finished()) {
     DEED_CO_ASSIGN_OR_RETURN(last_name_,
                              co_await FindName(run_, request_.prefix, run_.last_name_digest()));
@@ -183,6 +206,8 @@ Result<pb::RestoreRun> RestoreRecord::CreateRun(const RestoreReport& point,
   run.set_prefix_digest(ComputeNameDigest(request_.prefix));
   run.set_start_after_digest(ComputeNameDigest(request_.start_after));
   run.set_restarts(request_.restarts);
+  run.set_undoes_drop(relation_.undoes_drop);
+  run.set_has_transferred_source(relation_.has_transferred_source);
   *run.mutable_start_fence() = std::move(fence);
   return run;
 }
@@ -358,11 +383,106 @@ Task<Result<std::optional<std::string>>> RestoreRecord::StartTargetCheck() {
   co_return std::optional(std::move(min_name));
 }
 
+// Such rows may be in a later drop too. A demoted undo can in turn supersede that drop's undo.
+void RestoreRecord::DemoteSupersededUndos() {
+  std::vector<pb::RestoreRun*> undos{&run_};
+  std::vector<const pb::RestoreRun*> other_runs;
+  for (StoredRun& stored : runs_) {
+    if (stored.run.undoes_drop()) {
+      undos.push_back(&stored.run);
+    } else if (!IsFinishedWithoutParts(stored.run)) {
+      other_runs.push_back(&stored.run);
+    }
+  }
+  for (StoredRun& stored : unstarted_runs_) {
+    undos.push_back(&stored.run);
+  }
+  while (!other_runs.empty()) {
+    const pb::RestoreRun& other = *other_runs.back();
+    other_runs.pop_back();
+    for (pb::RestoreRun* undo : undos) {
+      if (undo->undoes_drop() && !HaveSameState(other, *undo) && BeganAfterState(other, *undo)) {
+        undo->set_undoes_drop(false);
+        other_runs.push_back(undo);
+      }
+    }
+  }
+}
+
+// While the rows of each drop return only through its own undo, two undos share no row.
+bool RestoreRecord::IsConflicting(const pb::RestoreRun& run) const {
+  return relation_.may_have_successors && !HaveSameState(run, run_) &&
+         !IsFinishedWithoutParts(run) && !(run.undoes_drop() && run_.undoes_drop());
+}
+
+bool RestoreRecord::HasConflictingRunAfterState() const {
+  return std::ranges::any_of(runs_, [&](const StoredRun& stored) {
+    return IsConflicting(stored.run) && BeganAfterState(stored.run, run_);
+  });
+}
+
+Task<Result<bool>> RestoreRecord::HasConflictingRunUnderAnyName(std::string revision) {
+  DEED_CO_ASSIGN_OR_RETURN(const pb::RestoreRun own, CreateRun({std::move(revision)}, {}));
+  const std::string source_guard_name = GetGuardName(pool_id_, request_.namespace_name);
+  PartIterator parts(runtime_, core_, kRestoreNamespace,
+                     {.prefix = kGuardPrefix, .limit = kMaxListLimit, .include_attributes = true},
+                     request_.timeout);
+  while (parts.has_more_pages()) {
+    DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await parts.TakePage());
+    for (const PartInfo& part : page) {
+      DEED_CO_ASSIGN_OR_RETURN(const pb::RestoreRun run, ParseRun(part));
+      // A transfer may have put a copy of the table in its place.
+      const bool may_target_table =
+          run.has_transferred_source() || (part.name.starts_with(source_guard_name)
+                                               ? BeganAfterState(run, own)
+                                               : run.source_namespace() == own.source_namespace());
+      const bool may_share_rows = HaveSameState(run, own) ? !part.name.starts_with(guard_name_) &&
+                                                                MayOverlap(run, request_.prefix)
+                                                          : !run.undoes_drop();
+      if (run.part_count() > 0 && may_target_table && may_share_rows) {
+        co_return true;
+      }
+    }
+  }
+  co_return false;
+}
+
+uint64_t RestoreRecord::ComputeConflictingRunsDigest() const {
+  std::string versions;
+  for (const auto& [name, run] : runs_) {
+    if (IsConflicting(run)) {
+      versions += versions_.at(name) + " ";
+    }
+  }
+  return ComputeNameDigest(versions);
+}
+
+std::optional<std::string> RestoreRecord::FindCheckedRevision() const {
+  const uint64_t digest = ComputeConflictingRunsDigest();
+  if (checked_target_.conflicting_runs_digest() == digest) {
+    return checked_target_.revision();
+  }
+  for (const auto& [name, run] : runs_) {
+    if (HaveSameState(run, run_) && run.checked_target().conflicting_runs_digest() == digest) {
+      return run.checked_target().revision();
+    }
+  }
+  return std::nullopt;
+}
+
+void RestoreRecord::RecordCheckedRevision(std::string revision) {
+  checked_target_.set_revision(std::move(revision));
+  checked_target_.set_conflicting_runs_digest(ComputeConflictingRunsDigest());
+}
+
 std::vector<Mutation> RestoreRecord::CreateRegistration() const {
   pb::RestoreRun unstarted;
   unstarted.set_call_id(run_.call_id());
   unstarted.set_prefix_digest(run_.prefix_digest());
   unstarted.set_restarts(run_.restarts());
+  unstarted.set_source_namespace(run_.source_namespace());
+  *unstarted.mutable_revision() = run_.revision();
+  unstarted.set_undoes_drop(run_.undoes_drop());
   const auto upload = std::make_shared<EmptyUpload>();
   return {Put{.namespace_name = kRestoreNamespace,
               .name = guard_name_,
@@ -377,12 +497,16 @@ std::vector<Mutation> RestoreRecord::CreateRegistration() const {
 std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> parts,
                                                      bool is_last) const {
   DEED_CHECK(is_registered());
+  pb::RestoreRun extended = ExtendRun(run_, parts, is_last);
+  if (!checked_target_.revision().empty()) {
+    *extended.mutable_checked_target() = checked_target_;
+  }
   std::vector<Mutation> mutations{
       Put{.namespace_name = kRestoreNamespace,
           .name = run_name_,
           .upload = std::make_shared<EmptyUpload>(),
           .if_version = versions_.at(run_name_),
-          .attributes = {{kRunAttribute, ExtendRun(run_, parts, is_last).SerializeAsString()}}},
+          .attributes = {{kRunAttribute, extended.SerializeAsString()}}},
       Require{kRestoreNamespace, guard_name_, versions_.at(guard_name_)}};
   PrefixIndex index(parts);
   for (const std::vector<StoredRun>* runs : {&runs_, &unstarted_runs_}) {
@@ -392,7 +516,7 @@ std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> p
       if (name != run_name_ && !run.is_finished() &&
           ((uses_prefix ? MayOverlap(run, request_.prefix)
                         : !index.FindParts(run.prefix_digest()).empty()) ||
-           (request_.call_id && run.call_id() == run_.call_id()))) {
+           IsConflicting(run) || (request_.call_id && run.call_id() == run_.call_id()))) {
         mutations.emplace_back(Require{kRestoreNamespace, name, versions_.at(name)});
       }
     }

@@ -39,8 +39,17 @@ class RestoreRecord {
     bool is_restarted = false;            // A restart has forgotten all runs for the name.
   };
 
+  // What the target is to the state.
+  struct Relation {
+    bool may_have_successors = false;  // It is the state's own table, and keeps its other parts.
+    bool undoes_drop = false;          // See pb::RestoreRun.
+    bool has_transferred_source = false;
+  };
+
   // `core` and `request` must outlive the record.
   RestoreRecord(Runtime& runtime, NodeCore& core, const RestoreRequest& request);
+
+  void set_relation(Relation relation) { relation_ = relation; }
 
   // Reads the guard and the runs at one instant.
   Task<Status> Load();
@@ -68,6 +77,19 @@ class RestoreRecord {
   // the previous call, returns the least name from which the caller must check the target.
   Task<Result<std::optional<std::string>>> StartTargetCheck();
 
+  // A *conflicting* run may bind the rows of this run's parts under other names. Returns true if
+  // one has begun after the restored state.
+  bool HasConflictingRunAfterState() const;
+  // The same for the undo of a drop after a transfer, whose state has `revision`. Runs belong to
+  // the names of their targets, so this searches all records, and may find the run of another
+  // table.
+  Task<Result<bool>> HasConflictingRunUnderAnyName(std::string revision);
+  // Returns a revision at which the target had no part that the state lacks, unless a conflicting
+  // run has advanced since.
+  std::optional<std::string> FindCheckedRevision() const;
+  // `revision` must be later than the last Load. The next transaction stores it.
+  void RecordCheckedRevision(std::string revision);
+
   // A run must be registered, and the record loaded after that, before its first transaction.
   bool is_registered() const {
     return versions_.contains(run_name_) && versions_.contains(guard_name_);
@@ -86,6 +108,10 @@ class RestoreRecord {
     pb::RestoreRun run;
   };
 
+  // Clears `undoes_drop` in each run whose rows another restore may have bound since their drop.
+  void DemoteSupersededUndos();
+  bool IsConflicting(const pb::RestoreRun& run) const;
+  uint64_t ComputeConflictingRunsDigest() const;
   Result<pb::RestoreRun> CreateRun(const RestoreReport& point, pb::DropFence fence) const;
   Task<Result<const StoredRun*>> FindContinuedRun();
   Task<Result<bool>> ShouldRequireProcessedNames();
@@ -107,6 +133,8 @@ class RestoreRecord {
   std::map<std::string, std::string> versions_;  // Of the guard and the runs, by name.
   std::vector<StoredRun> runs_;                  // Newest first.
   std::vector<StoredRun> unstarted_runs_;  // They are only registered, and have no `sequence`.
+  Relation relation_;
+  pb::RestoreRun::CheckedTarget checked_target_;  // By this request.
   pb::RestoreRun run_;
   std::string run_name_;
   bool is_run_stored_ = false;

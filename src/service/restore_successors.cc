@@ -1,135 +1,112 @@
 #include "service/restore_successors.h"
 
-#include <algorithm>
-#include <ranges>
-#include <set>
-#include <string_view>
+#include <utility>
 
 #include "base/names.h"
+#include "catalog/listing.h"
 #include "node/node_components.h"
 #include "service/part_iterator.h"
 #include "service/restore_target.h"
 
 namespace deed {
-namespace {
 
-Status MakeSuccessorError(std::string_view name, const std::string& cause) {
-  return MakeError(StatusCode::kPreconditionFailed,
-                   "restoring part {} may duplicate its rows, since {}; remove the parts that have "
-                   "replaced it, restore into another namespace or with a longer prefix, or pass "
-                   "restart (--restart) to bind it in any case",
-                   QuoteText(name), cause);
+TimePoint SuccessorCheck::GetDeadline() const {
+  return runtime_.GetTime() + ClampTimeout(request_.timeout);
 }
 
-}  // namespace
-
-// A name stays a successor after its removal, since the undo of a drop may bind its rows again.
-void SuccessorCheck::FindSuccessors() {
-  successors_.clear();
-  std::set<std::string_view> later_names;  // Those that a later entry has bound or removed.
-  // For each name: itself or a later successor, if that is bound now.
-  std::map<std::string_view, std::string_view> bound_names;
-  for (const ChangeEntry& entry : std::views::reverse(entries_)) {
-    Successor successor{.has_outputs = !entry.added.empty()};
-    for (const PartInfo& output : entry.added) {
-      if (later_names.insert(output.name).second) {
-        bound_names[output.name] = output.name;
-      }
-      if (const auto bound = bound_names.find(output.name); bound != bound_names.end()) {
-        successor.bound_name = bound->second;
-      }
-    }
-    for (const RemovedPart& source : entry.removed) {
-      later_names.insert(source.name);
-      successors_[source.name] = successor;
-      if (!successor.bound_name.empty()) {
-        bound_names.try_emplace(source.name, successor.bound_name);
-      }
-    }
+Task<Status> SuccessorCheck::Open(std::string state_revision) {
+  state_revision_ = std::move(state_revision);
+  const std::string& source = request_.namespace_name;
+  const bool is_in_place = source == request_.to_namespace;
+  RevisionFinder& revisions = core_.components().revisions;
+  // After a rename or an exchange, any target may be the table of the state.
+  DEED_CO_ASSIGN_OR_RETURN(
+      relation_.has_transferred_source,
+      co_await revisions.WasTransferred(source, state_revision_, GetDeadline()));
+  if (!request_.restarts && (is_in_place || relation_.has_transferred_source)) {
+    // Otherwise the check of the target covers all names, and so finds any successor.
+    relation_.may_have_successors = request_.keeps_existing || !request_.prefix.empty();
+    DEED_CO_ASSIGN_OR_RETURN(relation_.undoes_drop,
+                             co_await revisions.PrecedesPlainDrop(source, state_revision_,
+                                                                  request_.prefix, GetDeadline()));
   }
+  if (relation_.undoes_drop && relation_.has_transferred_source) {
+    DEED_CO_ASSIGN_OR_RETURN(const bool has_run,
+                             co_await record_.HasConflictingRunUnderAnyName(state_revision_));
+    relation_.undoes_drop = !has_run;
+  }
+  record_.set_relation(relation_);
+  co_return Status();
 }
 
-Task<Status> SuccessorCheck::CheckAbsentNames(std::vector<std::string> names,
-                                              std::optional<std::string> undropped_name) {
-  // A busy namespace always has a further change, which might remove or bind the successor.
-  const TimePoint deadline = runtime_.GetTime() + ClampTimeout(request_.timeout) / 4;
-  const auto is_removed = [&](const std::string& name) { return successors_.contains(name); };
-  const auto has_outputs = [&](const std::string& name) {
-    return is_removed(name) && successors_.at(name).has_outputs;
-  };
-  const auto is_replaced = [&](const std::string& name) {
-    return is_removed(name) && !successors_.at(name).bound_name.empty();
-  };
-  for (bool has_changes = true; !is_feed_expired_;) {
-    const bool is_last_page = !has_changes || runtime_.GetTime() >= deadline;
-    if (const auto replaced = std::ranges::find_if(names, is_replaced);
-        replaced != names.end() && is_last_page) {
-      runtime_.Count<"restore.refused_successors">();
-      co_return MakeSuccessorError(
-          *replaced,
-          fmt::format("part {} has replaced it", QuoteText(successors_.at(*replaced).bound_name)));
-    }
-    if (!has_changes || (std::ranges::all_of(names, is_removed) &&
-                         (is_last_page || std::ranges::none_of(names, has_outputs)))) {
+// A part gets no successor while it is absent. So it suffices that it had none at one instant of
+// its absence, and that no restore of another state has bound its rows since.
+Task<Status> SuccessorCheck::CheckAbsentNames(std::span<const std::string> names) {
+  if (names.empty() || !relation_.may_have_successors ||
+      (relation_.undoes_drop && !record_.HasConflictingRunAfterState())) {
+    co_return Status();
+  }
+  if (std::optional<std::string> revision = record_.FindCheckedRevision()) {
+    DEED_CO_ASSIGN_OR_RETURN(const bool were_absent,
+                             co_await WereAbsent(names, *std::move(revision)));
+    if (were_absent) {
       co_return Status();
     }
-    const Result<bool> result = co_await ReadNextChanges();
-    // The state may be older than the feed, or that of a time in a split namespace.
-    is_feed_expired_ =
-        result.code() == StatusCode::kExpired || result.code() == StatusCode::kInvalidArgument;
-    if (!is_feed_expired_) {
-      DEED_CO_ASSIGN_OR_RETURN(has_changes, result);
-    }
   }
-  co_return undropped_name ? co_await RequireNoOtherParts(*undropped_name) : Status();
+  co_return co_await RequireNoOtherParts(names.front());
 }
 
-Task<Result<bool>> SuccessorCheck::ReadIsTransferred() {
-  return core_.components().revisions.WerePartsTransferred(
-      request_.namespace_name, state_revision_, request_.prefix,
-      runtime_.GetTime() + ClampTimeout(request_.timeout));
-}
-
-Task<Result<bool>> SuccessorCheck::ReadNextChanges() {
-  DEED_CO_ASSIGN_OR_RETURN(
-      ChangePage page, co_await core_.ReadChanges({request_.namespace_name, feed_revision_, 0ms}));
-  feed_revision_ = std::move(page.revision);
-  const size_t entry_count = entries_.size();
-  const auto was_removed = [&](const PartInfo& part) { return successors_.contains(part.name); };
-  for (ChangeEntry& entry : page.changes) {
-    if (!entry.removed.empty() || std::ranges::any_of(entry.added, was_removed)) {
-      for (const RemovedPart& part : entries_.emplace_back(std::move(entry)).removed) {
-        successors_.try_emplace(part.name);
-      }
+Task<Result<bool>> SuccessorCheck::WereAbsent(std::span<const std::string> names,
+                                              std::string revision) {
+  DEED_CO_ASSIGN_OR_RETURN(const bool was_transferred,
+                           co_await core_.components().revisions.WasTransferred(
+                               request_.to_namespace, revision, GetDeadline()));
+  if (was_transferred) {
+    co_return false;
+  }
+  PartIterator target(runtime_, core_, request_.to_namespace,
+                      {.prefix = request_.prefix,
+                       .start_after = GetPrecedingName(names.front()),
+                       .revision = std::move(revision)},
+                      request_.timeout);
+  for (const std::string& name : names) {
+    const Result<const PartInfo*> part = co_await target.SeekTo(name);
+    if (part.code() == StatusCode::kExpired) {
+      co_return false;
+    }
+    DEED_CO_RETURN_IF_ERROR(part.status());
+    if (*part != nullptr && (*part)->name == name) {
+      co_return false;
     }
   }
-  if (entries_.size() > entry_count) {
-    FindSuccessors();
-  }
-  co_return !page.changes.empty();
+  co_return true;
 }
 
 Task<Status> SuccessorCheck::RequireNoOtherParts(const std::string& absent_name) {
   DEED_CO_ASSIGN_OR_RETURN(
       const PartPage current,
-      co_await core_.ListParts(request_.to_namespace, {.limit = 1},
-                               runtime_.GetTime() + ClampTimeout(request_.timeout)));
+      co_await core_.ListParts(request_.to_namespace, {.limit = 1}, GetDeadline()));
   const auto list_parts = [&](const std::string& name, const std::string& revision) {
     return PartIterator(runtime_, core_, name, {.revision = revision}, request_.timeout);
   };
   const Status status = co_await CheckTargetParts(
       core_, request_, list_parts(request_.namespace_name, state_revision_),
       list_parts(request_.to_namespace, current.revision), "");
-  if (status.code() == StatusCode::kPreconditionFailed) {
+  // The view of the drop of a prefix does not show the other names of the state.
+  const bool is_state_partial =
+      !request_.prefix.empty() &&
+      (status.code() == StatusCode::kExpired || status.code() == StatusCode::kInvalidArgument);
+  if (status.code() == StatusCode::kPreconditionFailed || is_state_partial) {
     runtime_.Count<"restore.refused_successors">();
-    co_return MakeSuccessorError(
-        absent_name, "the namespace has newer parts, and the feed does not show their origin");
+    co_return MakeError(
+        StatusCode::kPreconditionFailed,
+        "restoring part {} may duplicate its rows, since namespace {} has other parts than the "
+        "state, which may have replaced it, as by a merge; restore into an empty namespace, or "
+        "pass restart (--restart) to bind the part in any case",
+        QuoteText(absent_name), QuoteText(request_.to_namespace));
   }
   DEED_CO_RETURN_IF_ERROR(status);
-  feed_revision_ = current.revision;
-  is_feed_expired_ = false;
-  entries_.clear();
-  successors_.clear();
+  record_.RecordCheckedRevision(current.revision);
   co_return Status();
 }
 

@@ -127,10 +127,29 @@ Task<Result<std::optional<ShardId>>> CommitTry::LockOnce(std::optional<ShardId> 
 Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, ShardShare& share, bool waits,
                                         TimePoint deadline) {
   contacted_shards_.push_back(shard);
+  return SendLock(shard, share, waits, /*token=*/0, deadline);
+}
+
+Task<Status> CommitTry::TakeQueuedLocks(TimePoint deadline) {
+  const auto take = [&](const ShardId& shard, ShardShare& share) -> Task<Status> {
+    DEED_CHECK(share.lock.mode() == pb::ShardRequest::RESHARD && share.locked.lock_token() != 0);
+    DEED_CO_ASSIGN_OR_RETURN(
+        const bool is_locked,
+        co_await SendLock(shard, share, /*waits=*/false, share.locked.lock_token(), deadline));
+    co_return is_locked ? Status()
+                        : MakeError(StatusCode::kUnavailable, "{} has refused its queued lock",
+                                    QuoteText(FormatShardName(shard.namespace_name())));
+  };
+  co_return co_await VisitShares(runtime_, shares_, take);
+}
+
+Task<Result<bool>> CommitTry::SendLock(const ShardId& shard, ShardShare& share, bool waits,
+                                       uint64_t token, TimePoint deadline) {
   PeerRequest request = CreateShardRequest(shard, id_);
   request.message.set_generation(share.generation);
   pb::ShardRequest& step = *request.message.mutable_shard();
   *step.mutable_lock() = CreateLock(share, waits);
+  step.set_lock_token(token);
   share.read_parts.clear();
   while (true) {
     DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,

@@ -31,6 +31,9 @@ class CommitTry {
   // has updated the cache. A deferred lock is taken too if another one has had a conflict.
   Task<Status> LockShares(TimePoint deadline);
 
+  // For RESHARD locks, which LockShares has only queued: takes them, and reads their parts.
+  Task<Status> TakeQueuedLocks(TimePoint deadline);
+
   // S69: returns a time after those of the transactions that the locked shards have applied.
   uint64_t CreateTimestampMs() const;
 
@@ -58,6 +61,9 @@ class CommitTry {
   // Returns false for a conflict.
   Task<Result<bool>> LockShare(const ShardId& shard, ShardShare& share, bool waits,
                                TimePoint deadline);
+  // The same for the lock of `token`, or for a new one if that is 0.
+  Task<Result<bool>> SendLock(const ShardId& shard, ShardShare& share, bool waits, uint64_t token,
+                              TimePoint deadline);
   // Returns a shard with a conflict, if there is one.
   Task<Result<std::optional<ShardId>>> LockOnce(std::optional<ShardId> first, TimePoint deadline);
   Task<Status> PrepareShare(const ShardId& shard, ShardShare& share, Epoch pin, const Cord& payload,

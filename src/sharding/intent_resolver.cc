@@ -78,16 +78,24 @@ void IntentResolver::ScanShards(bool is_final) {
   if (session == nullptr) {
     return;
   }
-  const bool inquires_about_views = ++scan_count_ % kScansPerViewInquiry == 0 || is_final;
+  if (++scan_count_ % kScansPerViewInquiry == 0 || is_final) {
+    // An idle shard is not in `active_shards`, and its inherited views must end too.
+    for (const ShardId& id : session->viewed_shards()) {
+      const ShardLeaderPointer shard = session->Find(id);
+      if (shard == nullptr) {
+        continue;
+      }
+      for (const auto& [view_id, entry] : shard->views().table().leases()) {
+        if (entry.view.has_inheritance()) {
+          StartOnce(view_keys_, {shard.get(), entry.view.inheritance().try_id()},
+                    ReleaseInheritedView(session, shard, entry.view));
+        }
+      }
+    }
+  }
   const TimePoint max_lock_time = runtime_.GetTime() - tuning_.inquiry_delay;
   OldLocksByHome old_locks;
   for (const auto& [id, shard] : session->active_shards()) {
-    for (const auto& [view_id, entry] : shard->views().table().leases()) {
-      if (inquires_about_views && entry.view.has_inheritance()) {
-        StartOnce(view_keys_, {shard.get(), entry.view.inheritance().try_id()},
-                  ReleaseInheritedView(session, shard, entry.view));
-      }
-    }
     for (const auto& [try_id, decision] : shard->control().decisions()) {
       StartCompletion(session, shard, try_id);
     }

@@ -16,7 +16,9 @@
 #include "catalog/shard_map.h"
 #include "catalog/version.h"
 #include "format/shard_name.h"
+#include "leader/catalog_maintainer.h"
 #include "leader/view_service.h"
+#include "runtime/combinators.h"
 #include "sharding/resolution.h"
 
 namespace deed {
@@ -27,6 +29,8 @@ using State = LockTable::State;
 
 constexpr size_t kMaxReplyPartBytes = size_t{2} << 20;
 constexpr uint64_t kMaxFenceLeaseMs = 60'000;
+// A longer wait would prolong the overload that the split is to end.
+constexpr Duration kReshardFlushTimeout = 1s;
 
 uint64_t GetMaxIdTimeMs(const NamespaceState& state) {
   return std::max({state.horizon().horizon_ms(), state.horizon().revoked_horizon_ms(),
@@ -36,11 +40,11 @@ uint64_t GetMaxIdTimeMs(const NamespaceState& state) {
 // Serves one request.
 class Participant {
  public:
-  Participant(Runtime& runtime, RetentionClock& retention, LogSession& session,
+  Participant(Runtime& runtime, RetentionClock& retention, OwnLog& own_log,
               const ShardLeaderPointer& shard, const PeerRequest& request, TimePoint deadline)
       : runtime_(runtime),
         retention_(retention),
-        session_(session),
+        own_log_(own_log),
         shard_(shard),
         request_(request),
         deadline_(deadline) {}
@@ -91,16 +95,22 @@ class Participant {
     }
     uint64_t token = step_.lock_token();
     if (token == 0) {
-      DEED_CO_ASSIGN_OR_RETURN(token, co_await AcquireLock());
+      DEED_CO_ASSIGN_OR_RETURN(token, co_await QueueLock());
     }
     if (token == 0) {
       runtime_.Count<"shard.lock_conflicts">();
       co_return MakeConflictReply();
     }
-    DEED_CO_RETURN_IF_ERROR(FindOwnLock(token).status());
+    const bool is_reshard = lock_step_.mode() == pb::ShardRequest::RESHARD;
+    if (is_reshard && step_.lock_token() == 0) {
+      co_return co_await ServeQueuedReshardLock(token);
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await WaitForEarlierLocks(token));
+    if (control_.locks().Find(step_.try_id())->state == State::kQueued) {
+      control_.locks().Find(step_.try_id())->state = State::kGranted;
+    }
     // S44. A child that a split activates has an older map, or none.
     const uint32_t generation = GetCurrentGeneration(control_.map());
-    const bool is_reshard = lock_step_.mode() == pb::ShardRequest::RESHARD;
     if (is_reshard ? generation > request_.message.generation()
                    : generation != request_.message.generation()) {
       ReleaseLock();
@@ -136,6 +146,20 @@ class Participant {
     co_return reply;
   }
 
+  // The first round of a split or a join leaves the lock queued, which delays only other tries. So
+  // the writes continue until all shards have ended their tries and have flushed.
+  Task<Result<pb::Reply>> ServeQueuedReshardLock(uint64_t token) {
+    TaskScope flush(runtime_);
+    if (!control_.IsSoleShard()) {  // That one has flushed while the new shards were placed.
+      flush.Spawn(FlushBeforeReshard(runtime_, own_log_, shard_));
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await WaitForEarlierLocks(token));
+    co_await flush.Join(0, deadline_);
+    pb::Reply reply = MakeReply(pb::Reply::OK);
+    reply.mutable_shard()->set_lock_token(token);
+    co_return reply;
+  }
+
   // Returns a position that covers the parts whose contents the lock reads. A busy shard always has
   // later records in flight, which would take a store write longer.
   uint64_t GetCopiedPosition() const {
@@ -165,9 +189,9 @@ class Participant {
     return reply;
   }
 
-  // Returns the token of the granted lock, or 0 for a conflict. A try waits while it holds other
+  // Returns the token of the queued lock, or 0 for a conflict. A try waits while it holds other
   // locks only for a try that never does so, and therefore no tries deadlock.
-  Task<Result<uint64_t>> AcquireLock() {
+  Task<Result<uint64_t>> QueueLock() {
     const pb::ShardRequest::Lock& lock = lock_step_;
     const auto excludes = [&](const TableLock& other) {
       return lock.mode() == pb::ShardRequest::NAMES || other.mode != pb::ShardRequest::NAMES;
@@ -199,17 +223,24 @@ class Participant {
     *queued.intent.mutable_scope() = lock.scope();
     const uint64_t token = control_.locks().Add(std::move(queued)).token;
     session_.RecordActivity(shard_);
+    co_return token;
+  }
+
+  // Succeeds only if the try still has the lock of `token`.
+  Task<Status> WaitForEarlierLocks(uint64_t token) {
     const auto is_other = [&](const TableLock& other) {
       return other.token != token &&
-             (lock.mode() != pb::ShardRequest::NAMES || other.state != State::kQueued);
+             (lock_step_.mode() != pb::ShardRequest::NAMES || other.state != State::kQueued);
     };
-    while (control_.locks().FindOverlap(lock.scope(), is_other) != nullptr) {
+    while (true) {
+      DEED_CO_ASSIGN_OR_RETURN(const TableLock* lock, FindOwnLock(token));
+      if (lock->state != State::kQueued ||
+          control_.locks().FindOverlap(lock_step_.scope(), is_other) == nullptr) {
+        co_return Status();
+      }
       runtime_.Count<"shard.queued_lock_waits">();
       DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
-      DEED_CO_RETURN_IF_ERROR(FindOwnLock(token).status());
     }
-    control_.locks().Find(step_.try_id())->state = State::kGranted;
-    co_return token;
   }
 
   void ReadLockedParts(pb::Reply& reply) const {
@@ -488,7 +519,9 @@ class Participant {
 
   Runtime& runtime_;
   RetentionClock& retention_;
-  LogSession& session_;
+  OwnLog& own_log_;
+  const SessionPointer session_pointer_ = own_log_.GetSession();
+  LogSession& session_ = *session_pointer_;
   const ShardLeaderPointer& shard_;
   const PeerRequest& request_;
   const TimePoint deadline_;
@@ -501,12 +534,24 @@ class Participant {
 
 }  // namespace
 
-Task<pb::Reply> ServeShardRequest(Runtime& runtime, RetentionClock& retention,
-                                  SessionPointer session, ShardLeaderPointer shard,
-                                  const PeerRequest& request, TimePoint deadline) {
-  Participant participant(runtime, retention, *session, shard, request, deadline);
+Task<pb::Reply> ServeShardRequest(Runtime& runtime, RetentionClock& retention, OwnLog& own_log,
+                                  ShardLeaderPointer shard, const PeerRequest& request,
+                                  TimePoint deadline) {
+  Participant participant(runtime, retention, own_log, shard, request, deadline);
   Result<pb::Reply> reply = co_await participant.Serve();
   co_return reply.ok() ? *std::move(reply) : MakeErrorReply(reply.status());
+}
+
+Task<> FlushBeforeReshard(Runtime& runtime, OwnLog& own_log, ShardLeaderPointer shard) {
+  const pb::ShardMap& map = shard->control().map();
+  const size_t namespace_bytes =
+      shard->state().part_table().flushable_bytes() * GetShardCount(map, GetCurrentGeneration(map));
+  if (const SessionPointer session = own_log.GetSession();
+      session != nullptr && namespace_bytes > session->tuning().catalog.flush_bytes / 4) {
+    TaskScope scope(runtime);
+    SpawnFuture(scope, own_log.catalog_maintainer().FlushShard(session, shard));
+    co_await scope.Join(0, runtime.GetTime() + kReshardFlushTimeout);
+  }
 }
 
 Task<Status> WaitUntilAppendable(LogSession& session, const ShardLeaderPointer& shard,

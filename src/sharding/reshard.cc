@@ -115,6 +115,7 @@ Task<Status> RunReshard(const CommitTry::Dependencies& dependencies, SessionPoin
   ShareMap& shares = commit_try.shares();
   shares = CreateShares(GetNamespaceOfShard(home->namespace_name()), map);
   DEED_CO_RETURN_IF_ERROR(co_await commit_try.LockShares(deadline));
+  DEED_CO_RETURN_IF_ERROR(co_await commit_try.TakeQueuedLocks(deadline));  // The writes stop here.
 
   InheritProperties(GetNamespaceOfShard(home->namespace_name()), shares, map);
   DEED_CO_RETURN_IF_ERROR(SetMinIdTime(shares, dependencies.runtime.GetWallTimeMs(), map));

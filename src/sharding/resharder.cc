@@ -10,9 +10,9 @@
 #include "base/logging.h"
 #include "base/names.h"
 #include "format/shard_name.h"
-#include "leader/catalog_maintainer.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
+#include "sharding/participant.h"
 #include "sharding/reshard.h"
 #include "sharding/shard_placement.h"
 
@@ -106,6 +106,7 @@ LeaderUsage Resharder::MeasureUsage(double led_load, Duration interval) {
           .are_uploads_delayed =
               (is_log_late || pool_.controller->GetLinkState() == LinkState::kCongested) &&
               !pool_.controller->writes().IsLimited(),
+          .is_link_shared = !policies_.empty() && HaveNeighborsMoreLoad(members_),
           .total_load = led_load + kSubmissionLoad * submission_rate + kBackgroundLoad};
 }
 
@@ -221,10 +222,12 @@ Task<> Resharder::RepeatAbandonedSplit(ShardLeaderPointer new_shard, SplitPropos
   const ShardControl& control = new_shard->control();
   // The placement of the other new shards precedes the locks.
   const TimePoint max_lock_time = runtime_.GetTime() + 2 * kPlacementTimeout;
-  while (!control.IsResharding() && runtime_.GetTime() < max_lock_time) {
+  while (control.locks().locks().empty() && runtime_.GetTime() < max_lock_time) {
     co_await new_shard->gate().WaitForChange(runtime_.GetTime(), max_lock_time);
   }
-  while (control.IsResharding() && runtime_.GetTime() < deadline) {
+  while (!control.locks().locks().empty() &&
+         GetCurrentGeneration(control.map()) <= proposal.generation &&
+         runtime_.GetTime() < deadline) {
     co_await new_shard->gate().WaitForChange(runtime_.GetTime(), deadline);
   }
   if (own_log_.Find(new_shard->id()) == new_shard &&
@@ -279,14 +282,12 @@ Task<> Resharder::ChangeShardCount(SessionPointer session, ShardLeaderPointer sh
   const std::string name = QuoteText(GetNamespaceOfShard(shard->namespace_name()));
   const pb::ShardMap old_map = shard->control().map();
   const uint32_t old_count = GetShardCount(old_map, GetCurrentGeneration(old_map));
-  // The writes wait while the resident parts move, but not for a flush.
-  TaskScope scope(runtime_);
-  if (shard->state().part_table().flushable_bytes() > session->tuning().catalog.flush_bytes / 4) {
-    SpawnFuture(scope, own_log_.catalog_maintainer().FlushShard(session, shard));
+  TaskScope flush(runtime_);
+  if (old_count == 1) {  // Several shards flush while their locks wait for the running tries.
+    flush.Spawn(FlushBeforeReshard(runtime_, own_log_, shard));
   }
-  const TimePoint flush_deadline = runtime_.GetTime() + kPlacementTimeout;
   co_await PlaceNewShards(*shard, plan);
-  co_await scope.Join(0, flush_deadline);
+  co_await flush.Join();
   if (GetCurrentGeneration(shard->control().map()) != GetCurrentGeneration(old_map)) {
     co_return;  // The step of an earlier leader has been resolved.
   }

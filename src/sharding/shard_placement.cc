@@ -19,6 +19,15 @@ std::string_view GetHost(std::string_view address) { return address.substr(0, ad
 
 }  // namespace
 
+bool HaveNeighborsMoreLoad(const MemberTable& members) {
+  const pb::MemberRecord& own = members.own_record();
+  double neighbor_load = 0;
+  for (const pb::MemberRecord* peer : members.ListLivePeers()) {
+    neighbor_load += GetHost(peer->address()) == GetHost(own.address()) ? peer->load() : 0;
+  }
+  return neighbor_load > own.load();
+}
+
 std::vector<PlannedMove> PlanShardPlacement(const MemberTable& members, std::vector<ShardId> shards,
                                             double load) {
   std::map<std::string_view, double> host_loads;

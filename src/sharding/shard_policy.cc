@@ -16,6 +16,8 @@ constexpr double kMaxLoadFactor = 2;
 // A split starts once the excess over the threshold amounts to the threshold for this long. So a
 // large overload has little time to build a backlog, and a small one must last.
 constexpr std::chrono::duration<double> kMaxExcessDuration = 500ms;
+// The same for a split namespace whose leader keeps up. The backlog of a stall must not reach it.
+constexpr std::chrono::duration<double> kMaxUnsaturatedExcessDuration = 2s;
 constexpr size_t kMinUrgentCallerCount = 4;
 
 // A longer queue on the way to the leader shows that its link is full.
@@ -25,6 +27,8 @@ constexpr double kMaxBypassFraction = 0.1;
 // A saturated leader counts as overloaded by these factors, also if it serves the whole load.
 constexpr double kSaturatedThreadOverload = 1.2;
 constexpr double kFullLinkOverload = 1.5;
+// A leader that cannot serve this load, a few percent of a core or 16 MB/s, has to be replaced.
+constexpr double kMinSplitLoad = 1000;
 // If the shard causes less of its leader's work, placement has to move the rest instead.
 constexpr double kMinWorkShare = 0.5;
 constexpr double kMinWatchedShare = kMinWorkShare / 2;
@@ -72,10 +76,13 @@ std::optional<ShardPlan> ShardPolicy::AddSample(ShardLoad sample, LeaderUsage us
   }
   const double max_fraction =
       std::max(1.0 / shard_count_, kMaxLoadFactor * tuning_.target_fraction);
+  const double max_work = max_fraction * GetEffectiveCapacity(shard_count_);
   const double overload =
-      capacity_ > 0 ? sustained_load * mix_.GetMeanWork(shard_count_) / (max_fraction * capacity_)
-                    : 0;
-  excess_ = overload > 1 ? excess_ + (overload - 1) * (interval / kMaxExcessDuration) : 0;
+      capacity_ > 0 ? sustained_load * mix_.GetMeanWork(shard_count_) / max_work : 0;
+  const auto excess_duration = is_measured_ && bottleneck_ == Bottleneck::kNone && shard_count_ > 1
+                                   ? kMaxUnsaturatedExcessDuration
+                                   : kMaxExcessDuration;
+  excess_ = overload > 1 ? excess_ + (overload - 1) * (interval / excess_duration) : 0;
 
   // The reports of a flood lag behind its load, and lack the merges that will follow. A full link
   // has also given this shard some of the bandwidth that its other traffic needs.
@@ -88,7 +95,7 @@ std::optional<ShardPlan> ShardPolicy::AddSample(ShardLoad sample, LeaderUsage us
   const uint32_t count = std::min(GetNeededCount(max_load, margin), max_shard_count);
   would_gain_ = WouldGain(count);
   // A full link shows only after a second or more, and bypassed payloads soon hide it again.
-  const bool is_due = excess_ >= 1 || bottleneck_ == Bottleneck::kLink;
+  const bool is_due = excess_ >= 1 || (bottleneck_ == Bottleneck::kLink && shard_count_ == 1);
   if (IsSplitUrgent(sample) || (would_gain_ && is_due && now >= min_split_time_)) {
     return ShardPlan{count, GetMeasuredCapacity(), margin * max_load,
                      is_measured_ ? "the load of a shard saturates a leader's thread or link"
@@ -107,7 +114,13 @@ bool ShardPolicy::HasRecentLoad() const {
 
 void ShardPolicy::MeasureLeader(ShardLoad sample, LeaderUsage usage, Duration interval) {
   const double weight = interval > Duration::zero() ? 0.5 : 1;
-  mean_served_load_ = std::lerp(mean_served_load_, sample.served, weight);
+  // A saturated thread alternates between receiving a batch of requests and serving it.
+  const Duration both_intervals = interval + std::exchange(previous_interval_, interval);
+  const double served_load =
+      both_intervals > Duration::zero()
+          ? std::lerp(previous_served_load_, sample.served, 1.0 * interval / both_intervals)
+          : sample.served;
+  mean_served_load_ = std::lerp(mean_served_load_, served_load, weight);
   // The peers of a saturated leader may be waiting for credits.
   const double forwarded_load = std::max(sample.forwarded, sample.offered_by_peers / shard_count_);
   mean_forwarded_load_ = std::lerp(mean_forwarded_load_, forwarded_load, weight);
@@ -133,6 +146,9 @@ bool ShardPolicy::IsFlooded(ShardLoad recent_load) const {
 }
 
 ShardPolicy::Bottleneck ShardPolicy::FindBottleneck(ShardLoad sample, LeaderUsage usage) const {
+  if (std::max(sample.recently_offered, peak_served_load_ * shard_count_) < kMinSplitLoad) {
+    return Bottleneck::kNone;
+  }
   // The meter does not count the shard's shares of transactions across shards.
   const double share_load = mean_served_load_ * (mix_.GetMeanWork(shard_count_) * shard_count_ - 1);
   if (mean_forwarded_load_ + share_load < kMinWorkShare * (mean_total_load_ + share_load)) {
@@ -142,8 +158,16 @@ ShardPolicy::Bottleneck ShardPolicy::FindBottleneck(ShardLoad sample, LeaderUsag
       sample.recently_offered <= kMinGrowthFactor * peak_served_load_ * shard_count_) {
     return Bottleneck::kNone;  // See kPeakLoadHalfLife.
   }
-  if (usage.has_standing_queue) {
+  // Lower credits move the queue of a saturated thread to the callers.
+  if (usage.has_standing_queue ||
+      (latest_bottleneck_ == Bottleneck::kThread &&
+       sample.recently_offered > kMaxLoadFactor * sample.served * shard_count_)) {
     return Bottleneck::kThread;
+  }
+  // Smaller shards would hardly relieve that link. The load of a sole leader may be too sudden for
+  // the gossip from which this is known.
+  if (shard_count_ > 1 && usage.is_link_shared) {
+    return Bottleneck::kNone;
   }
   // The requests of only a few callers may be waiting for their own links.
   const bool are_arrivals_delayed =
@@ -165,16 +189,24 @@ double ShardPolicy::GetCapacity(ShardLoad sample) const {
                                       sample.recently_offered / shard_count_);
   const double work_per_load = mix_.GetMeanWork(shard_count_) * shard_count_;
   const double work = std::max(peak_served_load_, recent_load) * work_per_load;
+  // One leader among many that is far slower than the measured one has to be replaced instead.
+  const double min_capacity = shard_count_ > 1 ? known_capacity_ / kMaxLoadFactor : 0;
   switch (bottleneck_) {
     case Bottleneck::kNone:
       return known_capacity_ > 0 || shard_count_ == 1 ? known_capacity_
                                                       : kUnmeasuredCapacity * work_per_load;
     case Bottleneck::kThread:  // A slow split is better only than a backlog that grows.
-      return IsSplitSlow() ? work : work / kSaturatedThreadOverload;
+      return IsSplitSlow() ? work : std::max(work / kSaturatedThreadOverload, min_capacity);
     case Bottleneck::kLink:
       return work / kFullLinkOverload;
   }
   std::unreachable();
+}
+
+double ShardPolicy::GetEffectiveCapacity(uint32_t shard_count) const {
+  return is_measured_ && shard_count >= tuning_.max_starved_shard_count
+             ? std::max(capacity_, tuning_.min_thread_capacity)
+             : capacity_;
 }
 
 double ShardPolicy::GetMeasuredCapacity() const {

@@ -18,6 +18,7 @@ struct LeaderUsage {
   // always busy may still keep up, since its batches grow.
   bool has_standing_queue = false;
   bool are_uploads_delayed = false;  // By a full link.
+  bool is_link_shared = false;       // The other nodes of its host have more load than it has.
   double total_load = 0;  // Of all its shards and its own callers, in the unit of ShardLoad.
 };
 
@@ -66,6 +67,8 @@ class ShardPolicy {
   Bottleneck FindBottleneck(ShardLoad sample, LeaderUsage usage) const;
   bool IsSplitSlow() const;
   double GetCapacity(ShardLoad sample) const;
+  // Returns `capacity_` as it counts for a namespace with `shard_count` shards.
+  double GetEffectiveCapacity(uint32_t shard_count) const;
   // Returns the value for the map.
   double GetMeasuredCapacity() const;
   bool IsFlooded(ShardLoad recent_load) const;
@@ -85,6 +88,7 @@ class ShardPolicy {
   bool would_gain_ = false;            // From the split that the latest sample called for.
   double previous_load_ = 0;
   double previous_served_load_ = 0;
+  Duration previous_interval_{};
   // Moving averages of the shard's own loads, and of its node's.
   double mean_served_load_ = 0;
   double mean_forwarded_load_ = 0;

@@ -1,5 +1,7 @@
 #include "store/s3_errors.h"
 
+#include <absl/strings/str_cat.h>
+
 #include <algorithm>
 #include <array>
 #include <pugixml.hpp>
@@ -183,15 +185,15 @@ bool IndicatesServerFault(const HttpResponse& response) {
 
 Status ConvertS3Error(S3Operation operation, const S3Error& error) {
   const Diagnosis diagnosis = Diagnose(operation, error);
-  std::string message = fmt::format("HTTP {}", error.http_status);
+  std::string message = absl::StrCat("HTTP ", error.http_status);
   if (!error.code.empty()) {
-    message += fmt::format(", code {}", QuoteText(error.code));
+    absl::StrAppend(&message, ", code ", QuoteText(error.code));
   }
   if (!error.message.empty()) {
-    message += fmt::format(", message {}", QuoteText(error.message));
+    absl::StrAppend(&message, ", message ", QuoteText(error.message));
   }
   if (!error.request_id.empty()) {
-    message += fmt::format(", request id {}", QuoteText(error.request_id));
+    absl::StrAppend(&message, ", request id ", QuoteText(error.request_id));
   }
   if (diagnosis.hint == kRegionHint && !error.bucket_region.empty()) {
     message += fmt::format("; the bucket is in region {}", QuoteText(error.bucket_region));

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
 #include <openssl/evp.h>
 
@@ -66,8 +67,9 @@ Result<GetReply> ParsePartialContent(const ByteRange& range, HttpResponse respon
   const std::string_view content_range = GetContentRange(response);
   const std::optional<uint64_t> object_size = ParseCompleteLength(content_range);
   const Extent extent = ResolveRange(range, object_size.value_or(0));
-  const std::string expected_range = fmt::format(
-      "bytes {}-{}/{}", extent.offset, extent.offset + extent.length - 1, object_size.value_or(0));
+  const std::string expected_range =
+      absl::StrCat("bytes ", extent.offset, "-", extent.offset + extent.length - 1, "/",
+                   object_size.value_or(0));
   // An empty extent has no valid Content-Range, but some stores answer it with 206.
   if (!object_size || response.body.size() != extent.length ||
       (extent.length > 0 && content_range != expected_range)) {
@@ -199,10 +201,10 @@ Result<bool> ParseWrongChecksumResponse(const HttpResponse& response) {
 std::string FormatRangeHeader(const ByteRange& range) {
   const uint64_t length = std::min(range.length, kMaxRangeValue);
   if (!range.offset) {
-    return fmt::format("bytes=-{}", length);
+    return absl::StrCat("bytes=-", length);
   }
   const uint64_t offset = std::min(*range.offset, kMaxRangeValue);
-  return fmt::format("bytes={}-{}", offset, offset + length - 1);
+  return absl::StrCat("bytes=", offset, "-", offset + length - 1);
 }
 
 Result<GetReply> ParseGetResponse(const std::optional<ByteRange>& range, HttpResponse response) {

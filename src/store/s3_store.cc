@@ -1,5 +1,6 @@
 #include "store/s3_store.h"
 
+#include <absl/strings/str_cat.h>
 #include <absl/time/time.h>
 
 #include "base/errors.h"
@@ -19,7 +20,8 @@ namespace {
 
 constexpr size_t kControlConnectionCount = 128;
 constexpr size_t kBulkConnectionCount = 384;
-constexpr size_t kLogConnectionCount = 128;
+// In an outage, a busy log has 64 segments and 128 checks in flight, and their retries need more.
+constexpr size_t kLogConnectionCount = 256;
 // The checksum of a smaller body takes less time than two wake-ups of threads.
 constexpr size_t kMinOffloadedChecksumBytes = size_t{2} << 20;
 constexpr size_t kMinOffloadedMd5Bytes = size_t{64} << 10;
@@ -194,6 +196,7 @@ class S3Store final : public ObjectStore {
     return put;
   }
 
+  // `request` must outlive the Task.
   Task<Result<GetReply>> SendGet(const GetRequest& request, TimePoint deadline) {
     runtime_.Count<"store.get_requests">();
     S3Request get{.operation = S3Operation::kGetObject,
@@ -205,7 +208,7 @@ class S3Store final : public ObjectStore {
       DEED_CHECK(request.range->length > 0);
       get.head.headers.emplace_back("range", FormatRangeHeader(*request.range));
     }
-    co_return co_await Execute(std::move(get), deadline, [&](HttpResponse response) {
+    return Execute(std::move(get), deadline, [this, &request](HttpResponse response) {
       const std::optional<uint64_t> store_time_ms = GetStoreTimeMs(response);
       HttpHeaders headers = request.returns_headers ? response.headers : HttpHeaders();
       Result<GetReply> reply = ParseGetResponse(request.range, std::move(response));
@@ -243,8 +246,7 @@ class S3Store final : public ObjectStore {
   }
 
   std::string BuildObjectTarget(const std::string& key) const {
-    return fmt::format("/{}{}", config_.is_path_style ? config_.bucket + "/" : "",
-                       PercentEncodePath(config_.key_prefix + key));
+    return pool_target_ + PercentEncodePath(key);
   }
 
   std::string BuildBucketTarget(std::string_view query) const {
@@ -366,12 +368,17 @@ class S3Store final : public ObjectStore {
     if (error.code() == StatusCode::kOverloaded) {
       runtime_.Count<"store.throttled_requests">();
     }
-    return AddContext(error, fmt::format("{} {} in {} at {}", GetOperationName(operation),
-                                         QuoteText(key), config_.GetPoolUrl(), config_.endpoint));
+    return error.WithMessage(absl::StrCat(ToAbslView(GetOperationName(operation)), " ",
+                                          QuoteText(key), pool_description_, error.message()));
   }
 
   EventLoop& runtime_;
   const StoreConfig config_;
+  const std::string pool_target_ =
+      fmt::format("/{}{}", config_.is_path_style ? config_.bucket + "/" : "",
+                  PercentEncodePath(config_.key_prefix));
+  const std::string pool_description_ =
+      fmt::format(" in {} at {}: ", config_.GetPoolUrl(), config_.endpoint);
   const std::unique_ptr<CredentialsProvider> provider_;
   const std::unique_ptr<HttpClient> control_client_;
   const std::unique_ptr<HttpClient> bulk_client_;

@@ -1,6 +1,8 @@
 #include "store/sigv4.h"
 
+#include <absl/container/inlined_vector.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 #include <fmt/chrono.h>
 #include <openssl/core_names.h>
@@ -8,7 +10,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 #include <memory>
 #include <vector>
 
@@ -17,6 +18,9 @@
 
 namespace deed {
 namespace {
+
+constexpr size_t kTypicalSignedHeaderCount = 8;
+constexpr size_t kTypicalCanonicalBytes = 511;
 
 // HMAC() looks up two algorithms by name in each call, which takes far longer than the hash.
 EVP_MAC_CTX* CreateHmacContext() {
@@ -59,17 +63,40 @@ std::string BuildCanonicalQuery(const RequestTarget& target) {
   return absl::StrJoin(parameters, "&", absl::PairFormatter("="));
 }
 
-// Maps each lowercase name to its values, with whitespace collapsed, joined by commas.
-std::map<std::string, std::string> MergeHeaders(const HttpHeaders& headers) {
-  std::map<std::string, std::string> merged;
-  for (auto [name, value] : headers) {
-    absl::AsciiStrToLower(&name);
-    absl::RemoveExtraAsciiWhitespace(&value);
-    if (const auto [entry, is_new] = merged.try_emplace(name, value); !is_new) {
-      entry->second += "," + value;
-    }
+Result<std::string> BuildCanonicalPathAndQuery(std::string_view target) {
+  const auto needs_no_encoding = [](char character) {
+    return absl::ascii_isalnum(character) || character == '/' || character == '-' ||
+           character == '.' || character == '_';
+  };
+  if (target.starts_with('/') && std::ranges::all_of(target, needs_no_encoding)) {
+    return absl::StrCat(ToAbslView(target), "\n");
   }
-  return merged;
+  DEED_ASSIGN_OR_RETURN(const RequestTarget parsed, ParseRequestTarget(target));
+  return absl::StrCat("/", PercentEncodePath(absl::StrJoin(parsed.segments, "/")), "\n",
+                      BuildCanonicalQuery(parsed));
+}
+
+// Appends a line for each lowercase name, with its values joined by commas and their whitespace
+// collapsed.
+void AppendCanonicalHeaders(const HttpHeaders& headers, CanonicalRequest& request) {
+  absl::InlinedVector<std::pair<std::string, size_t>, kTypicalSignedHeaderCount> names;
+  for (const auto& [name, value] : headers) {
+    names.emplace_back(absl::AsciiStrToLower(name), names.size());
+  }
+  std::ranges::sort(names);
+  std::string value;
+  for (size_t index = 0; index < names.size(); ++index) {
+    const auto& [name, header_index] = names[index];
+    value = headers[header_index].second;
+    absl::RemoveExtraAsciiWhitespace(&value);
+    if (index > 0 && name == names[index - 1].first) {
+      request.text.back() = ',';
+    } else {
+      absl::StrAppend(&request.text, name, ":");
+      absl::StrAppend(&request.signed_header_names, index > 0 ? ";" : "", name);
+    }
+    absl::StrAppend(&request.text, value, "\n");
+  }
 }
 
 }  // namespace
@@ -81,17 +108,12 @@ std::string FormatSigningTimestamp(uint64_t unix_time_ms) {
 Result<CanonicalRequest> BuildCanonicalRequest(std::string_view method, std::string_view target,
                                                const HttpHeaders& signed_headers,
                                                std::string_view payload_hash) {
-  DEED_ASSIGN_OR_RETURN(const RequestTarget parsed, ParseRequestTarget(target));
+  DEED_ASSIGN_OR_RETURN(const std::string path_and_query, BuildCanonicalPathAndQuery(target));
   CanonicalRequest request;
-  request.text =
-      fmt::format("{}\n/{}\n{}\n", method, PercentEncodePath(absl::StrJoin(parsed.segments, "/")),
-                  BuildCanonicalQuery(parsed));
-  for (const auto& [name, value] : MergeHeaders(signed_headers)) {
-    absl::StrAppend(&request.text, name, ":", value, "\n");
-    absl::StrAppend(&request.signed_header_names, request.signed_header_names.empty() ? "" : ";",
-                    name);
-  }
-  request.text += fmt::format("\n{}\n{}", request.signed_header_names, payload_hash);
+  request.text.reserve(kTypicalCanonicalBytes);
+  absl::StrAppend(&request.text, ToAbslView(method), "\n", path_and_query, "\n");
+  AppendCanonicalHeaders(signed_headers, request);
+  absl::StrAppend(&request.text, "\n", request.signed_header_names, "\n", ToAbslView(payload_hash));
   return request;
 }
 
@@ -124,15 +146,16 @@ std::string SigningKey::SignTrailer(std::string_view timestamp, std::string_view
 std::string SigningKey::BuildAuthorization(std::string_view access_key_id,
                                            std::string_view timestamp,
                                            const CanonicalRequest& request) const {
-  return fmt::format("{} Credential={}/{}, SignedHeaders={}, Signature={}", kSigningAlgorithm,
-                     access_key_id, scope_, request.signed_header_names,
-                     SignRequest(timestamp, request));
+  return absl::StrCat(ToAbslView(kSigningAlgorithm), " Credential=", ToAbslView(access_key_id), "/",
+                      scope_, ", SignedHeaders=", request.signed_header_names,
+                      ", Signature=", SignRequest(timestamp, request));
 }
 
 std::string SigningKey::Sign(std::string_view algorithm_suffix, std::string_view timestamp,
                              std::string_view content) const {
-  const std::string string_to_sign = fmt::format("{}{}\n{}\n{}\n{}", kSigningAlgorithm,
-                                                 algorithm_suffix, timestamp, scope_, content);
+  const std::string string_to_sign =
+      absl::StrCat(ToAbslView(kSigningAlgorithm), ToAbslView(algorithm_suffix), "\n",
+                   ToAbslView(timestamp), "\n", scope_, "\n", ToAbslView(content));
   return EncodeHex(ViewBytes(ComputeHmac(ViewBytes(key_), string_to_sign)));
 }
 

@@ -20,6 +20,10 @@ struct UnloadTuning {
   Duration min_led_time = 10s;
   // A larger resident state stays with its leader, since a marker is read and written whole.
   size_t max_state_bytes = size_t{16} << 20;
+  // Shards with large properties count toward the limit of WokenShards. That saves their memory,
+  // and costs a wake-up for each write beyond the limit, so it is on only with a memory limit to
+  // respect.
+  bool evicts_properties = false;
   // The shards that share the writes to the directory.
   size_t batch_shard_count = 1024;
 };

@@ -76,6 +76,7 @@ class LogUnloader {
   Task<> Run() {
     while (true) {
       co_await Sleep(runtime_, runtime_.AddJitter(tuning_.min_led_time / 2));
+      CountProperties();
       co_await UnloadInBatches(FindIdleShards(), std::bind_front(&LogUnloader::IsIdle, this));
     }
   }
@@ -120,6 +121,17 @@ class LogUnloader {
 
  private:
   using ShardPredicate = std::function<bool(const ShardLeader&)>;
+
+  // Finds those that came with a takeover or with another shard's transaction, and those whose
+  // eviction has failed.
+  void CountProperties() {
+    for (const auto& [id, shard] : session_.shards()) {
+      if (tuning_.evicts_properties && shard->control().shared_properties() != nullptr &&
+          !MustStayLoaded(*shard)) {
+        node_.woken_shards.RecordProperties(shard);
+      }
+    }
+  }
 
   Task<> UnloadInBatches(std::deque<ShardLeaderPointer> shards, ShardPredicate is_due) {
     while (!shards.empty() && MayUnload() && co_await IsCollectorRunning()) {

@@ -7,6 +7,7 @@
 #include "attempt/deleter.h"
 #include "attempt/listing.h"
 #include "attempt/replacement.h"
+#include "attempt/store_controller.h"
 #include "zonal/slot_copies.h"
 
 namespace deed {
@@ -63,8 +64,13 @@ Task<Status> ApplyPendingCleanup(ZonalStore& store, ZonalBucket& bucket, std::st
       co_await ReadMessage<pb::ZonalCleanup>(standard, key, ObjectKind::kZonalCleanup, deadline);
   if (!IsDamage(cleanup.code())) {  // The sweep finds the keys of a damaged one.
     DEED_CO_RETURN_IF_ERROR(cleanup.status());
-    DEED_CO_RETURN_IF_ERROR(
-        (co_await ApplyCleanup(store, bucket, *std::move(cleanup), deadline)).status());
+    Status status = (co_await ApplyCleanup(store, bucket, *cleanup, deadline)).status();
+    // The timeout of a bucket detects one that is down. At a limited rate, a large cleanup may
+    // always need longer.
+    if (IsTransient(status.code()) && bucket.cleanup_pool().controller->deletes().IsLimited()) {
+      status = co_await ApplyChanges(bucket, *cleanup, deadline);
+    }
+    DEED_CO_RETURN_IF_ERROR(status);
     standard.runtime.Count<"zonal.repeated_cleanups">();
   }
   DEED_CO_ASSIGN_OR_RETURN(const std::vector<DeleteFailure> failures,

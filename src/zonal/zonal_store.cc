@@ -11,6 +11,7 @@
 #include "format/keys.h"
 #include "zonal/cleanup.h"
 #include "zonal/fan_out.h"
+#include "zonal/mirrored_position.h"
 #include "zonal/slot_decision.h"
 #include "zonal/slot_reader.h"
 #include "zonal/zonal_listing.h"
@@ -24,15 +25,6 @@ constexpr Duration kConfigLifetime = 30s;
 Task<Result<bool>> VoteIfIntact(ZonalBucket& bucket, TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(co_await bucket.CheckIdentity(deadline));
   co_return true;
-}
-
-// A missing or corrupt mirror is no evidence, so its position is 0.
-Task<Result<uint64_t>> ReadPosition(ZonalBucket& bucket, LogId log, TimePoint deadline) {
-  const Result<Revision<pb::Head>> mirror =
-      co_await FindRegister<pb::Head>(bucket.pool(), GetHeadKey(log), deadline);
-  DEED_CO_RETURN_IF_ERROR(IsDamage(mirror.code()) ? bucket.pool().guard->status()
-                                                  : mirror.status());
-  co_return mirror.ok() ? mirror->value.durable_position() : 0;
 }
 
 }  // namespace
@@ -187,7 +179,7 @@ Task<Result<uint64_t>> ZonalStore::ReadMirroredPosition(LogId log, TimePoint dea
   FanOut<uint64_t> positions(*set);
   positions.StartAll([&](size_t index) {
     ZonalBucket& bucket = *set->buckets.at(index);
-    return bucket.RunWithIdentityCheck(ReadPosition(bucket, log, deadline), deadline);
+    return bucket.RunWithIdentityCheck(ReadPositionInMirror(bucket, log, deadline), deadline);
   });
   const auto is_decided = [&] {
     return positions.CountValues() >= kZonalQuorum || positions.IsFinished();

@@ -158,7 +158,8 @@ TEST_F(CongestionTest, ThrottledKeyRangeDelaysNoOther) {
     replies.push_back(SpawnFuture(scope, ReadObject("blobs/b", 500ms)));
     scheduler_.RunFor(10ms);
   }
-  EXPECT_TRUE(controller_.SelectReadLimiter("blobs/a", TrafficClass::kBulk).IsLimited());
+  EXPECT_TRUE(
+      controller_.SelectLimiter(controller_.reads(), "blobs/a", TrafficClass::kBulk).IsLimited());
   EXPECT_FALSE(controller_.reads().IsLimited());
   first_.runtime.Run(scope.Join());
   EXPECT_TRUE(std::ranges::all_of(replies, [](const auto& reply) { return reply.Get().ok(); }));

@@ -96,16 +96,34 @@ TEST(LinkMonitorTest, SlowLargeWritesShowCongestionUnlessSmallRequestsAreSlowToo
   LinkMonitor link(kLinkTuning);
   const auto record_requests = [&](Duration read_latency) {
     for (int count = 0; count < 64; ++count) {
-      link.RecordRead(read_latency, 0);
+      link.RecordRead({}, read_latency, 0);
       link.RecordWrite({}, 600ms, kLargeBytes);
     }
   };
   record_requests(25ms);
   EXPECT_EQ(link.GetState({}), LinkState::kCongested);
-  EXPECT_GT(link.EstimateQueueDelay({}, kLargeBytes), 500ms);
   EXPECT_EQ(link.GetState(TimePoint(10s)), LinkState::kSpare);
   record_requests(250ms);
   EXPECT_EQ(link.GetState({}), LinkState::kSpare);
+}
+
+TEST(LinkMonitorTest, StoreHasAQueueOnlyIfNoReadIsFast) {
+  LinkMonitor link(kLinkTuning);
+  TimePoint now;
+  // Records 100 reads a second, of which every `period`th one takes the usual 25 ms.
+  const auto record_reads = [&](int count, int period) {
+    for (int index = 1; index <= count; ++index) {
+      link.RecordRead(now += 10ms, index % period == 0 ? 25ms : 200ms, 0);
+    }
+  };
+  record_reads(100, 1);
+  record_reads(300, 30);
+  EXPECT_EQ(link.GetHeadroom(now), 1);
+  record_reads(50, 100);
+  EXPECT_TRUE(link.HasStandingQueue(now));
+  EXPECT_EQ(link.GetHeadroom(now), 0);
+  EXPECT_EQ(link.GetState(now), LinkState::kSpare);
+  EXPECT_EQ(link.GetHeadroom(now + 5s), 0.25);
 }
 
 }  // namespace

@@ -103,6 +103,7 @@ def run_workers(source, backup, count, *options):
                     stderr=subprocess.PIPE,
                 )
             )
+            processes[-1].client_name = f"worker{index}"
         yield processes
     finally:
         for process in processes:

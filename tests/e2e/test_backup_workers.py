@@ -87,7 +87,7 @@ def find_owner(processes, part):
 
 
 @contextlib.contextmanager
-def run_slow_workers(source, backup, parts):
+def run_slow_workers(source, backup, parts, *extra_options):
     """Yields the leader and two other workers, once both of those have a task."""
     run_json(source, *backup.command)
     with ThreadPoolExecutor(64) as executor:
@@ -98,7 +98,7 @@ def run_slow_workers(source, backup, parts):
         )
     # The run lasts until these faults are cleared. The parts fill the windows of all workers.
     source.set_faults(latency_multiplier=100, methods=["GET"], key_prefix="pool/blobs/")
-    options = ("--shared", "--worker-timeout", 4, "--concurrency", 16)
+    options = ("--shared", "--worker-timeout", 4, "--concurrency", 16, *extra_options)
     with run_workers(source, backup, 3, *options) as processes:
         wait_until(
             lambda: len({part["name"].split("/")[2] for part in list_roster(backup, "tasks/")}) == 2
@@ -124,6 +124,17 @@ def test_shared_run_outlasts_a_killed_or_paused_worker(source, backup, victim_ro
     assert list_manifest_ids(backup, "t") == list_manifest_ids(source, "t")
     assert list_roster(backup, "") == []
     backup.run_deed("fsck", "--verify-data")
+
+
+@pytest.mark.parametrize("victim_role", ["leader", "member"])
+def test_shared_run_outlasts_a_worker_that_loses_the_source(source, backup, victim_role):
+    parts = create_parts(3200, file_count=1, file_bytes=100)
+    # With this timeout, the victim does not leave the run by itself before the test fails.
+    with run_slow_workers(source, backup, parts, "--timeout", TIMEOUT_S) as (leader, members):
+        victim, *survivors = [leader, *members] if victim_role == "leader" else [*members, leader]
+        source.set_faults(client=victim.client_name, throttle=1)
+        assert [wait_for_report(process)["parts"] for process in survivors] == [len(parts)] * 2
+    assert list_manifest_ids(backup, "t") == list_manifest_ids(source, "t")
 
 
 def test_worker_of_another_pool_is_refused(start_cluster, source, backup):

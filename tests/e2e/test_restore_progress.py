@@ -69,5 +69,6 @@ def test_undo_of_a_merge_binds_its_sources_only_without_its_output(cluster, name
     assert b"--restart" in cluster.run_deed(*command, exit_code=1).stderr
     assert [part.name for part in client.list_parts(namespace)] == ["ab", "c"]
     expect_committed(client.commit([Remove(namespace, "ab")]))
-    cluster.run_deed(*command)
+    assert b"--restart" in cluster.run_deed(*command, exit_code=1).stderr  # "c" may be a merge too.
+    cluster.run_deed(*command, "--restart")
     assert [part.name for part in client.list_parts(namespace)] == ["a", "b", "c"]

@@ -11,6 +11,7 @@ from harness import REPOSITORY_ROOT
 SCRIPT_DIRECTORY = REPOSITORY_ROOT / "bench" / "fleet"
 sys.path.append(str(SCRIPT_DIRECTORY))
 
+from backlog_figures import compute_backlog  # noqa: E402
 from event_figures import compute_recovery  # noqa: E402
 from fleet_events import Event, schedule_events  # noqa: E402
 from fleet_timeline import Measurements  # noqa: E402
@@ -99,6 +100,24 @@ def test_report_separates_callers_and_survives_a_missing_host(tmp_path):
     assert (figures["p99_300_ms_after_start_s"], figures["is_recovered"]) == (2, True)
     assert not report["healthy"]["is_valid"]
     assert "host 1 has no summary" in format_table(report)
+
+
+def test_backlog_sums_the_shards_between_two_commits():
+    timeline = [Measurements() for _ in range(7)]
+    for second, number, live_count in ((0, 1, 10), (2, 2, 20), (4, 2, 20), (6, 3, 60)):
+        status = {"committed_round": number, "round_duration_ms": 1500}
+        status |= {"live_object_count": live_count, "logical_bytes": live_count * 10**6}
+        timeline[second].peaks.update({f"collector.{name}": n for name, n in status.items()})
+    timeline[5].counts["emulator.deleted_object_count"] = 20
+    gauges = {"emulator.object_count": 50, "emulator.stored_bytes": 100 * 10**6}
+    seconds = [{"peaks": {} if second == 4 else gauges} for second in range(7)]
+    shard = {"role": "store", "seconds": seconds, "seeded_overhead_bytes": 5 * 10**6}
+
+    (row,) = compute_backlog([shard, shard], timeline)
+    assert (row["second"], row["round"], row["round_duration_s"]) == (6, 3, 1.5)
+    assert (row["backlog_objects"], row["backlog_mb"]) == (60, 150)
+    assert row["created_objects_per_second"] == row["deleted_objects_per_second"] == 5
+    assert row["new_live_objects_per_second"] == 10
 
 
 def test_slow_healthy_period_does_not_make_slow_publishes_a_recovery():

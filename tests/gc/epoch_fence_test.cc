@@ -73,6 +73,26 @@ TEST_F(EpochFenceTest, LoggedHoldIsNotRenewedAfterASealThatItsNodeHasNotSeen) {
   EXPECT_FALSE(node.Run(holds.Renew(renewed_holds, pin + 2, GetDeadline())).ok());
 }
 
+TEST_F(EpochFenceTest, HeadGetsANewMinEpochOnlyWithAFinishedCheckpoint) {
+  cluster_.default_config().tuning.leader.log.checkpoint_object_bytes = 16;
+  cluster_.default_config().tuning.leader.log.section_bytes = 32;
+  sim::SimNode& node = StartLeader();
+  const SessionPointer session = GetSession(node);
+  Transaction clones;
+  for (int index = 0; index < 500; ++index) {
+    clones.mutations.emplace_back(Clone{"table", "part", fmt::format("clone-{}", index)});
+  }
+  ASSERT_EQ(node.Run(node.core().Commit(std::move(clones)))->kind, OutcomeKind::kCommitted);
+  const uint64_t position = session->writer().effective_position();
+  const Epoch min_epoch = session->min_epoch();
+  const uint64_t overflow_count = GetCounter("node.overflow_checkpoints_named");
+  SpawnFuture(node.tasks(), node.core().RunCollector({}, GetDeadline()));
+  ASSERT_TRUE(cluster_.scheduler().RunUntil(
+      [&] { return session->head().value().min_epoch() > min_epoch; }));
+  EXPECT_GE(session->head().value().floor(), position);
+  EXPECT_GT(GetCounter("node.overflow_checkpoints_named"), overflow_count);
+}
+
 TEST_F(EpochFenceTest, FirstMinEpochCoversTheRoundsBeforeTheRegistration) {
   sim::SimNode& leader = StartLeader();
   sim::SimNode& node = cluster_.StartNode("late", NodeMode::kTransient);

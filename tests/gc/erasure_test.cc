@@ -268,6 +268,21 @@ TEST_F(ErasureTest, LeadersExecuteARequestAfterARepairHasResetItsNumber) {
   EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
 }
 
+TEST_F(ErasureTest, TimesOutBehindABacklogAndSucceedsOnceThatIsFolded) {
+  tuning().max_round_entry_count = 8;
+  cluster_.default_config().tuning.leader.log.checkpoint_segment_count = 1;
+  sim::SimNode& node = cluster_.StartNode("node");
+  for (int index = 0; index < 200; ++index) {
+    Publish(node, fmt::format("filler-{}", index), MakeBlobFiles(std::to_string(index)));
+  }
+  PublishAndDrop(node);
+  EXPECT_EQ(node.Run(StartErasure(node, 0s, 5s).Take()).code(), StatusCode::kUnavailable);
+  EXPECT_TRUE(ReadIndex().root->is_behind());
+  EXPECT_THAT(FindKeysContaining("secret"), Not(IsEmpty()));
+  ASSERT_TRUE(Erase(node).ok());
+  EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
+}
+
 TEST_F(ErasureTest, CondemnsAgainAfterARebuildHasVoidedItsMarkers) {
   options().collector.retention = 60min;
   sim::SimNode& node = cluster_.StartNode("node");

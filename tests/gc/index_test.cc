@@ -168,6 +168,58 @@ TEST_P(IndexTest, FindsAllGarbageWithinOnePass) {
   EXPECT_EQ(root_.totals().ByteSizeLong(), 0);
 }
 
+TEST_P(IndexTest, FindsRemovedSegmentsAtOnceDuringAPassOverBlobs) {
+  const auto add_blobs = [&](int count) {
+    Model deltas;
+    while (std::cmp_less(deltas.size(), count)) {
+      deltas[ObjectId::ForBlob(client_.runtime.GenerateBytes<32>(), 1).encoded()] = {1, 5, 9};
+    }
+    return deltas;
+  };
+  const auto encode = [](uint64_t number) { return ObjectId::ForSegment({0}, number).encoded(); };
+  ApplyRound(add_blobs(1000));
+  for (uint64_t round = 0; round < 2 * kPassRoundCount; ++round) {
+    Model deltas = add_blobs(50);
+    deltas[encode(round)] = {1, 5, 9};
+    if (round > 0) {
+      deltas[encode(round - 1)] = {-1, -5, 0};
+    }
+    ApplyRound(deltas);
+    ASSERT_NO_FATAL_FAILURE(ExpectIndexMatches());
+    ASSERT_FALSE(root_.tiers().empty());
+    ASSERT_EQ(SumGarbage(root_, 0).object_count, round);
+  }
+}
+
+TEST_P(IndexTest, MergesPendingRunsOfFormat3WithBlobsAndOtherObjects) {
+  Model additions;
+  while (additions.size() < 200) {
+    additions[DrawObjectId()] = {1, 1LL << 40, 7};
+  }
+  ApplyRound(additions);
+  ASSERT_THAT(root_.tiers(), testing::IsEmpty());
+  // Format 3 has one cursor, which may be in either range, and no pending run spans it.
+  const std::string cursor = GetParam() % 2 == 0 ? "b\x40" : "p";
+  std::array<std::vector<IndexEntry>, 2> runs;
+  for (const auto& [object_id, value] : KeepReferences(model_)) {
+    const IndexValue removal{-value.count, -value.referenced_bytes};
+    runs.at(object_id < cursor ? 0 : 1).push_back({object_id, removal});
+    model_[object_id] += removal;
+  }
+  RunWriter writer(client_.pool, root_.round(), {.block_bytes = 128});
+  pb::Tier& tier = *root_.add_tiers();
+  for (const std::vector<IndexEntry>& entries : runs) {
+    ASSERT_TRUE(client_.runtime.Run(writer.Add(entries, kNoDeadline)).ok());
+    tier = *client_.runtime.Run(writer.Finish(kNoDeadline));
+  }
+  root_.set_merge_cursor(cursor);
+  for (uint64_t round = 0; round < kPassRoundCount + 2; ++round) {
+    ApplyRound(DrawDeltas());
+    ASSERT_NO_FATAL_FAILURE(ExpectIndexMatches());
+  }
+  EXPECT_TRUE(std::ranges::all_of(root_.tiers(), &pb::Tier::round));
+}
+
 TEST_P(IndexTest, FirstRoundMergesTheLevelsOfFormat2) {
   const auto encode = [](uint64_t number) { return ObjectId::ForPack(number, {}).encoded(); };
   const auto write = [&](std::vector<IndexEntry> entries) {

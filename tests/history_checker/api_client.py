@@ -11,7 +11,7 @@ import time
 from urllib.parse import quote, urlencode
 
 from _deployment import GATEWAY_CREDENTIALS
-from cluster import API_PORT, GATEWAY_PORT
+from cluster import API_PORT, GATEWAY_PORT, get_tls_context
 
 
 @functools.lru_cache(maxsize=2048)
@@ -84,7 +84,9 @@ class Client:
                 reader, writer = (
                     idle.pop()
                     if idle
-                    else await asyncio.open_connection("127.0.0.1", port, limit=1 << 20)
+                    else await asyncio.open_connection(
+                        "127.0.0.1", port, limit=1 << 20, ssl=get_tls_context()
+                    )
                 )
                 lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
                 lines += f"Content-Length: {len(body)}\r\n"

@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+import functools
 import json
 import os
 import signal
+import ssl
 import subprocess
 import time
 from pathlib import Path
 
 from _deployment import GATEWAY_CREDENTIALS, STORE_CREDENTIALS, send_s3_request
+from cluster_access import create_certificate
 from permitted_errors import INFINITY, PermittedErrors
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
@@ -18,6 +21,17 @@ STORE_PORT, API_PORT, GATEWAY_PORT, PEER_PORT = 9000, 9100, 9200, 9300
 FIRST_GROUP_ID = 2000  # Packet filters recognize the sockets of a node by its group id.
 ENDPOINT = f"http://127.0.0.1:{STORE_PORT}"
 EXIT_TIMEOUT_S = 45
+CERTIFICATE_VARIABLE = "HISTORY_CERTIFICATE_FILE"  # Set by --tls, also for the client processes.
+
+
+@functools.cache
+def get_tls_context():
+    certificate_path = os.environ.get(CERTIFICATE_VARIABLE)
+    return ssl.create_default_context(cafile=certificate_path) if certificate_path else None
+
+
+def get_api_url(index):
+    return f"{'https' if get_tls_context() else 'http'}://127.0.0.1:{API_PORT + index}"
 
 
 def get_minio_command():
@@ -114,7 +128,16 @@ class Cluster:
         self.store = subprocess.Popen(command, stdout=subprocess.PIPE, env=self.environment)
         self.store.stdout.readline()
 
+    def enable_tls(self):
+        certificate_path, key_path = create_certificate(self.directory, "node")
+        self.options.node_options += ["--tls-certificate-file", certificate_path]
+        self.options.node_options += ["--tls-key-file", key_path]
+        for environment in (os.environ, self.environment):
+            environment[CERTIFICATE_VARIABLE] = str(certificate_path)
+
     def start_cluster(self):
+        if self.options.tls:
+            self.enable_tls()
         if self.options.store == "emulator":
             self.start_emulator()
         else:

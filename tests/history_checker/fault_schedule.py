@@ -8,13 +8,23 @@ import contextlib
 import http.client
 import json
 import random
+import re
 import signal
+import subprocess
 import time
 import urllib.request
 
 from _log import LogDeployment
 from cache_damage import damage_cache_files
-from cluster import API_PORT, ENDPOINT, FIRST_GROUP_ID, PEER_PORT, STORE_PORT, ZONAL_BUCKETS
+from cluster import (
+    ENDPOINT,
+    FIRST_GROUP_ID,
+    PEER_PORT,
+    STORE_PORT,
+    ZONAL_BUCKETS,
+    get_api_url,
+    get_tls_context,
+)
 from network_cluster import run_script
 from store_damage import select_object, send_store_request
 
@@ -28,6 +38,7 @@ DEFAULT_FAULTS = (
     "split_brain,store_cut,store_one_way,brownout,lost_replies,late_writes,throttle,store_stall,"
     "slow_store,peer_loss,gc_run"
 )
+DIRECTIONS = [("sport", "dport"), ("dport", "sport")]  # From a node, and to it.
 UNREACHABLE_RULE = {"error_before_apply": 1, "read_error": 1}
 
 
@@ -35,10 +46,18 @@ def format_peer_cut(source_index, target_index):
     return f"meta skgid {FIRST_GROUP_ID + source_index} tcp dport {PEER_PORT + target_index} drop"
 
 
+def list_peer_connections(process_id):
+    """Returns the local and the remote port of each established peer connection of a process."""
+    ports = f"{{0}} >= {PEER_PORT} and {{0}} < {PEER_PORT + 100}"
+    selection = f"( {ports.format('sport')} ) or ( {ports.format('dport')} )"
+    output = subprocess.check_output(["ss", "-Htnp", "state", "established", selection], text=True)
+    return re.findall(rf":(\d+) +\S+:(\d+) .*pid={process_id},", output)
+
+
 def get_node_status(index):
     try:
-        url = f"http://127.0.0.1:{API_PORT + index}/v1/status"
-        with urllib.request.urlopen(url, timeout=0.3) as response:
+        url = f"{get_api_url(index)}/v1/status"
+        with urllib.request.urlopen(url, timeout=0.3, context=get_tls_context()) as response:
             return json.load(response)
     except (OSError, http.client.HTTPException):
         return {}
@@ -186,6 +205,23 @@ class FaultSchedule:
     async def inject_rolling(self, index, duration_s):
         await self.terminate_nodes([index, *self.get_free_others(index)])
 
+    async def inject_failed_handover(self, index, duration_s):
+        """Stops a leader gracefully, and makes a receiver of its namespaces fail meanwhile."""
+
+        async def fail_receiver(receiver_index):
+            await asyncio.sleep(self.random.expovariate(1 / 0.15))
+            kinds = ["kill", "pause", "log_read_errors", "late_writes", "store_one_way"]
+            kind = self.random.choice(kinds)
+            if receiver_index not in self.cluster.busy_indexes:
+                self.events.append((round(time.time(), 3), kind, receiver_index, duration_s))
+                await getattr(self, f"inject_{kind}")(receiver_index, duration_s)
+
+        others = self.get_others(index)
+        await asyncio.gather(
+            self.terminate_nodes([index]),
+            *map(fail_receiver, self.random.sample(others, len(others) // 2)),
+        )
+
     async def inject_pause(self, index, duration_s):
         with self.reserve_nodes([index]):
             await pause_process(self.cluster.nodes[index], duration_s)
@@ -245,6 +281,33 @@ class FaultSchedule:
         ]
         await self.apply_packet_rules(rules, duration_s)
 
+    def format_connection_cuts(self, index, directions):
+        """Returns rules for the current peer connections of a node. New ones are not affected."""
+        return [
+            f"tcp {local} {local_port} tcp {remote} {remote_port} drop"
+            for local_port, remote_port in list_peer_connections(self.cluster.nodes[index].pid)
+            for local, remote in directions
+        ]
+
+    async def inject_mute(self, index, duration_s):
+        """Drops all that a node sends to its peers, whichever side has opened the connection."""
+        rules = [format_peer_cut(index, other) for other in self.get_others(index)]
+        await self.apply_packet_rules([*rules, f"tcp sport {PEER_PORT + index} drop"], duration_s)
+
+    async def inject_dead_connections(self, index, duration_s):
+        """Like a firewall that has lost its state, in one direction or in both."""
+        directions = self.random.sample(DIRECTIONS, self.random.randint(1, 2))
+        await self.apply_packet_rules(
+            self.format_connection_cuts(index, directions), duration_s * 4
+        )
+
+    async def inject_power_loss(self, index, duration_s):
+        """Kills a node so that its peers receive no FIN or RST on their connections to it."""
+        rules = self.format_connection_cuts(index, DIRECTIONS)
+        await asyncio.gather(
+            self.apply_packet_rules(rules, duration_s * 2), self.kill_nodes([index], duration_s)
+        )
+
     async def inject_peer_loss(self, index, duration_s):
         match = f"tcp dport {PEER_PORT}-{PEER_PORT + 99} numgen random mod 100 < 3"
         await self.apply_packet_rules([f"{match} {self.select_verdict()}"], duration_s)
@@ -295,6 +358,10 @@ class FaultSchedule:
 
     async def inject_write_outage(self, index, duration_s):
         await self.fail_writes("pool/", duration_s)
+
+    async def inject_log_read_errors(self, index, duration_s):
+        rule = {"client": f"n{index}", "key_prefix": "pool/logs/", "read_error": 1}
+        await self.apply_store_rules([rule], duration_s)
 
     async def inject_corrupt_reads(self, index, duration_s):
         await self.apply_store_rules([{"corrupt_read": 0.05}], duration_s)

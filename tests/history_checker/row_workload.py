@@ -28,7 +28,7 @@ import traceback
 from datetime import datetime
 from pathlib import Path
 
-from cluster import API_PORT, ENDPOINT
+from cluster import ENDPOINT, get_api_url, get_tls_context
 from deedstore import (
     Client,
     Clone,
@@ -71,10 +71,8 @@ def report_violation(promise, text, *details):
 
 def create_client():
     return Client(
-        [
-            f"http://127.0.0.1:{API_PORT + index}"
-            for index in random.sample(range(node_count), node_count)
-        ],
+        [get_api_url(index) for index in random.sample(range(node_count), node_count)],
+        ssl_context=get_tls_context(),
         timeout_s=random.choice([2, 10]),
         try_timeout_s=random.choice([0.3, 1, 3]),
     )
@@ -544,7 +542,7 @@ for thread in threads:
 for thread in threads:
     thread.join()
 final_client = Client(
-    [f"http://127.0.0.1:{API_PORT + index}" for index in range(node_count)], timeout_s=70
+    [get_api_url(index) for index in range(node_count)], ssl_context=get_tls_context(), timeout_s=70
 )
 for is_table, namespaces in ((True, [TABLE]), (False, GROUP)):
     check_rows(

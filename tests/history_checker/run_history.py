@@ -145,6 +145,8 @@ def write_report(recorder, fault_events, counters):
         "joins": counters["shard.joins"],
         "clients that ended early": record["ended_early"],
     }
+    answered = [entry for entry in recorder.operations.values() if entry["end"] < float("inf")]
+    answered.sort(key=lambda entry: entry["start"] - entry["end"])
     report = {
         "arguments": sys.argv[1:],
         "start": recorder.start_time,
@@ -153,6 +155,10 @@ def write_report(recorder, fault_events, counters):
         "is_plant_pending": recorder.is_plant_pending,
         "counts": counts,
         "faults": fault_events,
+        "slowest_operations": [
+            {field: entry.get(field) for field in ("id", "start", "end", "types", "tries")}
+            for entry in answered[:5]
+        ],
         "counters": counters,
         "errors": {text: [len(cases), cases[0]] for text, cases in recorder.errors.items()},
     }

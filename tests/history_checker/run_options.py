@@ -105,6 +105,7 @@ def build_parser():
     add_argument("--store", choices=["emulator", "minio", "seaweedfs"], default="emulator")
     add_argument("--plant", choices=PLANTED_FAULTS, help="falsify one reply")
     add_argument("--zonal", action="store_true", help="enable zonal logs")
+    add_argument("--tls", action="store_true", help="serve the API and the gateway over TLS")
     add_argument("--disk-cache", action="store_true", help="give each node a cache directory")
     add_argument("--defaults", action="store_true", help="keep the default settings of the nodes")
     return parser

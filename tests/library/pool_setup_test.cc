@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "attempt/resolver.h"
 #include "emulator/model/model_store.h"
 #include "format/keys.h"
 #include "log/head_monitor.h"
@@ -195,6 +196,26 @@ TEST(StoreSafetyTest, EachWriterChecksTheStoreOfAnExistingPool) {
     for (const NodeMode mode : {NodeMode::kServer, NodeMode::kTransient}) {
       EXPECT_THAT(world.Open({.mode = mode}), FailsWith(StatusCode::kMisconfigured, "unsafe"));
     }
+  }
+}
+
+TEST(StoreSafetyTest, DeferredCheckPrecedesTheFirstWrite) {
+  for (const auto defect : kSafetyDefects) {
+    World world;
+    ASSERT_TRUE(world.Open().ok());
+    world.store.*defect = true;
+    const auto open_for_reads = [&] {
+      return world.runtime.Run(OpenPool(world.pool, {.mode = NodeMode::kTransient},
+                                        world.GetDeadline(), StoreCheckTime::kBeforeFirstWrite));
+    };
+    const std::vector<std::string> keys = world.server.objects().ListKeys();
+    ASSERT_EQ(open_for_reads().status().message(), "");
+    const Status status = world.runtime.Run(
+        EnsureObject(world.pool, "other", {ObjectKind::kProbe}, world.GetDeadline()));
+    EXPECT_THAT(status.message(), HasSubstr("unsafe"));
+    EXPECT_EQ(world.server.objects().ListKeys(), keys);
+    world.store.write_error = {StatusCode::kPermissionDenied, "denied"};
+    EXPECT_THAT(open_for_reads(), FailsWith(StatusCode::kPermissionDenied, "denied"));
   }
 }
 

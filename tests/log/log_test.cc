@@ -388,6 +388,15 @@ TEST_F(LogTest, LostSegmentIsReportedAndNotSealedOver) {
   EXPECT_FALSE(server_.objects().Contains(GetSlotKey(1)));
 }
 
+TEST_F(LogTest, SealShowsThatTheSegmentBeforeItIsLost) {
+  OpenLog();
+  CommitSegments(4);
+  ASSERT_EQ(Seal().end_position, 4);
+  ASSERT_TRUE(server_.objects().Delete(GetSlotKey(3)).ok());
+  LogTail tail(second_.pool, kLog);
+  EXPECT_EQ(second_.runtime.Run(tail.Refresh(GetDeadline())).code(), StatusCode::kCorrupt);
+}
+
 TEST_F(LogTest, LongRunOfLostSegmentsIsReportedAndNotSealedOver) {
   OpenLog();
   CommitSegments(90);

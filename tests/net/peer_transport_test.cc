@@ -1,6 +1,7 @@
 #include <boost/asio/ip/host_name.hpp>
 
 #include "net/listener.h"
+#include "net/peer_channel.h"
 #include "net/peer_handshake.h"
 #include "net/tls_peer_transport.h"
 #include "tests/net/test_support.h"
@@ -57,6 +58,17 @@ class PeerTransportTest : public testing::Test {
     return client_->Call(address_, std::move(request), loop_.GetTime() + timeout);
   }
 
+  Task<Result<Cord>> CallClient(Cord request) {
+    return server_->Call(client_->GetAddress(), std::move(request), loop_.GetTime() + kTestTimeout);
+  }
+
+  Task<> ConnectClientToServer() {
+    const uint64_t adopted_count = GetCounter(loop_, "net.peer_connection_adopted");
+    EXPECT_TRUE((co_await Call(Cord())).ok());
+    co_await WaitUntil(
+        loop_, [&] { return GetCounter(loop_, "net.peer_connection_adopted") > adopted_count; });
+  }
+
   Task<Future<Result<Cord>>> StartBlockedCall(TaskScope& scope) {
     const size_t previous_count = started_count_;
     const auto reply = SpawnFuture(scope, client_->Call(address_, Cord("block"), kNoDeadline));
@@ -109,6 +121,75 @@ TEST_F(PeerTransportTest, MultiplexesCallsOfAllSizesOnOneConnection) {
     });
     EXPECT_TRUE(status.ok());
     EXPECT_EQ(GetCounter(loop_, "net.peer_connection_opened"), 1);
+  });
+}
+
+TEST_F(PeerTransportTest, OneConnectionCarriesLargeCallsInBothDirections) {
+  for (const char* listen_address : {"127.0.0.1:0", "localhost:0"}) {
+    RunTest([&](TaskScope&) -> Task<> {
+      client_ = CreateTransport(listen_address);
+      const uint64_t opened_count = GetCounter(loop_, "net.peer_connection_opened");
+      co_await ConnectClientToServer();
+      const Cord pattern = CreatePattern(1 << 20);
+      const auto echo = [&](size_t index) -> Task<Status> {
+        const Cord request = pattern.Subcord(index, index * 5000);
+        EXPECT_TRUE(GetValue(co_await (index % 2 == 0 ? Call(request) : CallClient(request))) ==
+                    request);
+        co_return Status();
+      };
+      EXPECT_TRUE((co_await RunInParallel(loop_, 200, 50, echo)).ok());
+      EXPECT_EQ(GetCounter(loop_, "net.peer_connection_opened"), opened_count + 1);
+    });
+  }
+}
+
+TEST_F(PeerTransportTest, CallsOnAnAcceptedConnectionFailWithIt) {
+  RunTest([&](TaskScope& scope) -> Task<> {
+    co_await ConnectClientToServer();
+    const std::string client_address = client_->GetAddress();
+    const auto reply = SpawnFuture(scope, CallClient(Cord("block")));
+    co_await WaitUntil(loop_, [&] { return started_count_ == 2; });
+    client_.reset();
+    EXPECT_EQ((co_await reply.Take()).code(), StatusCode::kUnavailable);
+    EXPECT_EQ((co_await server_->Call(client_address, Cord(), kNoDeadline)).code(),
+              StatusCode::kNotFound);
+    client_ = CreateTransport(client_address);
+    co_await ConnectClientToServer();
+    const auto orphaned_reply = SpawnFuture(scope, CallClient(Cord("block")));
+    co_await WaitUntil(loop_, [&] { return started_count_ == 4; });
+    server_.reset();
+    EXPECT_EQ((co_await orphaned_reply.Take()).code(), StatusCode::kUnavailable);
+  });
+}
+
+TEST_F(PeerTransportTest, RepliesOvertakeABacklogOfRequests) {
+  RunTest([&](TaskScope& scope) -> Task<> {
+    co_await ConnectClientToServer();
+    constexpr size_t kBacklogCount = 900;
+    const Cord payload = CreatePattern(kPeerFragmentBytes);
+    for (size_t count = 0; count < kBacklogCount; ++count) {
+      SpawnFuture(scope, Call(payload));
+    }
+    EXPECT_EQ(GetValue(co_await CallClient(Cord("ping"))), "ping");
+    EXPECT_LT(started_count_, kBacklogCount / 2);
+  });
+}
+
+TEST_F(PeerTransportTest, AnnouncedAddressOfAnotherProcessIsNotAdopted) {
+  RunTest([&](TaskScope&) -> Task<> {
+    const auto owner = CreateTransport("127.0.0.2:0");
+    const std::string port = owner->GetAddress().substr(owner->GetAddress().find(':'));
+    const auto local_owner = CreateTransport();
+    // The first has the owner's port on another host, and the second its host with another port.
+    for (const auto& [listen_address, advertised] :
+         {std::pair("127.0.0.1" + port, owner->GetAddress()),
+          {"127.0.0.1:0", local_owner->GetAddress()}}) {
+      client_ = GetValue(CreateTlsPeerTransport(loop_, {listen_address, advertised, GetSecret()}));
+      EXPECT_TRUE((co_await Call(Cord("a"))).ok());
+      EXPECT_TRUE((co_await Call(Cord("b"))).ok());
+      EXPECT_EQ(GetValue(co_await CallClient(Cord("c"))), "c");  // `client_` has no handler.
+    }
+    EXPECT_EQ(GetCounter(loop_, "net.peer_connection_opened"), 4);
   });
 }
 

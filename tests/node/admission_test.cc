@@ -1,6 +1,7 @@
 #include <deque>
 #include <list>
 
+#include "flow/standing_delay.h"
 #include "peer/admission_controller.h"
 #include "tests/node/cluster_fixture.h"
 
@@ -44,7 +45,7 @@ class FairQueueTest : public ::testing::Test {
     return indexes;
   }
 
-  FairQueue queue{kTuning};
+  FairQueue queue;
   std::deque<FairQueue::Entry> entries;
 };
 
@@ -66,8 +67,8 @@ TEST_F(FairQueueTest, NewestGoesFirstOnlyInALongQueue) {
   AddEntries({"table"}, 4);
   EXPECT_THAT(StartEntries(1, kStartTime + FairQueue::kMaxFifoDelay), ElementsAre(0));
   EXPECT_THAT(StartEntries(1, kStartTime + FairQueue::kMaxFifoDelay + 1ms), ElementsAre(0, 3));
-  EXPECT_FALSE(queue.GetBacklog({"table"}, kStartTime + FairQueue::kMaxFifoDelay).is_standing);
-  EXPECT_TRUE(queue.GetBacklog({"table"}, kStartTime + FairQueue::kMaxFifoDelay + 1s).is_standing);
+  EXPECT_EQ(queue.GetDelay({"table"}, kStartTime + 3s), 3s);
+  EXPECT_EQ(queue.GetDelay({"other"}, kStartTime + 3s), 0s);
 }
 
 TEST_F(FairQueueTest, BlockedFlowWaitsUntilItIsResumed) {

@@ -206,6 +206,20 @@ TEST_F(CatalogRunTest, PagesOfASplitTableAreCompleteIfOneShardHasMoreThanItsShar
   EXPECT_GT(GetCounter("node.uneven_listing_pages"), 0);
 }
 
+TEST_F(CatalogRunTest, RevisionBeforeASplitExpiresWithTheFormerRunsAlthoughNoPartIsRemoved) {
+  sim::SimNode& node = *nodes_[2];
+  const std::string revision =
+      node.Run(node.core().ListParts("table", {.limit = 1}, kNoDeadline))->revision;
+  SplitTable();
+  RunFor(15s);
+  EXPECT_EQ(*ListParts(node, revision), names_);
+  EXPECT_EQ(GetCounter("catalog.expired_former_runs"), 0);
+  RunFor(30s);
+  EXPECT_GT(GetCounter("catalog.expired_former_runs"), 0);
+  EXPECT_EQ(ListParts(node, revision).code(), StatusCode::kExpired);
+  EXPECT_EQ(*ListParts(node), names_);
+}
+
 TEST_F(CatalogRunTest, ViewKeepsThePartsThatAnotherShardRemoves) {
   sim::SimNode& node = *nodes_[2];
   const std::string version = node.Run(node.core().Resolve({"table", GetName(9)}))->info.version;

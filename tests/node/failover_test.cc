@@ -1,4 +1,5 @@
 // Times are virtual, on the s3 latency model, so these bounds do not depend on the machine.
+#include "attempt/register.h"
 #include "format/keys.h"
 #include "node/node_components.h"
 #include "tests/node/cluster_fixture.h"
@@ -37,6 +38,27 @@ TEST_P(FailoverTest, PeersCommitWithinTwoSecondsOfAKill) {
   RecordProperty("max_latency_ms", std::max(load.max_latency(), other_load.max_latency()) / 1ms);
   EXPECT_LT(std::max(load.max_latency(), other_load.max_latency()), 2s);
   EXPECT_EQ(load.failed_count() + other_load.failed_count(), 0);
+}
+
+TEST_P(FailoverTest, LateWriteOfAKilledLeaderCausesNoReleaseRequest) {
+  const BackgroundLoad load(peer, "shared");
+  WarmUp();
+  const LogId log = leader.core().components().own_log.GetSession()->log();
+  cluster.server().SetFaults({{.key_prefix = "logs/" + log.ToString() + "/0",
+                               .methods = {StoreMethod::kPut},
+                               .late_apply = 1,
+                               .late_apply_ms = 300,
+                               .max_fault_count = 1}});
+  const uint64_t segment_count = cluster.GetCounters()["log.segments"];
+  cluster.scheduler().RunUntil(
+      [&] { return cluster.GetCounters()["log.segments"] > segment_count; });
+  cluster.scheduler().RunFor(1ms);
+  cluster.CrashNode(leader);
+  cluster.scheduler().RunFor(5s);
+  const auto head = peer.Run(ReadRegister<pb::Head>(peer.pool(), GetHeadKey(log), kNoDeadline));
+  ASSERT_TRUE(head.ok());
+  EXPECT_EQ(head->value.state(), pb::Head::FENCED);
+  EXPECT_EQ(head->value.release_requests_size(), 0);
 }
 
 TEST_P(FailoverTest, PeersCommitWithinTwoSecondsOfAPause) {

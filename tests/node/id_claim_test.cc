@@ -432,15 +432,19 @@ class IdClaimWithoutMovesTest : public IdClaimTest {
   IdClaimWithoutMovesTest() : IdClaimTest(/*min_tenure=*/60min) {}
 };
 
-// Some claims remain early with this placement; see journal/test-review-fleet-and-features.md.
-TEST_F(IdClaimWithoutMovesTest, ASlowNetworkCausesNoFence) {
+// With this placement, a leader gets its claims more than 5 s apart.
+TEST_F(IdClaimWithoutMovesTest, ASlowNetworkEndsTheLeasesWithoutAFence) {
   Split("t");
   const uint64_t move_count = cluster_.GetCounters()["node.moves"];
   PublishWithRisingLatency();
+  const uint64_t early_claim_count = cluster_.GetCounters()["node.early_claims"];
   MeasurePublishes(/*has_plain_ids=*/true);
+  EXPECT_EQ(cluster_.GetCounters()["node.early_claims"], early_claim_count);
+
   cluster_.network().SetOptions({});
   cluster_.scheduler().RunFor(6s);
   MeasurePublishes(/*has_plain_ids=*/true);
+  EXPECT_GT(cluster_.GetCounters()["node.early_claims"], early_claim_count);
   EXPECT_EQ(cluster_.GetCounters()["node.moves"], move_count);
   EXPECT_EQ(cluster_.GetCounters()["node.id_fences"], 0);
 }

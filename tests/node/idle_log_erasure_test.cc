@@ -1,3 +1,6 @@
+#include "format/keys.h"
+#include "node/node_components.h"
+#include "runtime/combinators.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -20,6 +23,36 @@ TEST(IdleLogErasureTest, ErasureReplacesTheCheckpointOfALogWithoutTerms) {
   for (const std::string& key : keys) {
     EXPECT_FALSE(objects.Contains(key)) << key;
   }
+}
+
+TEST(IdleLogErasureTest, ErasureFinishesAfterANodeHasBoundATableInUnloadingAndCrashed) {
+  sim::Cluster cluster;
+  cluster.default_config().options.collector = {.interval = 1s, .retention = 0s};
+  sim::SimNode& node = cluster.StartNode("node");
+  ASSERT_THAT(Publish(node, "table", "kept"), IsCommitted());
+  ASSERT_THAT(Publish(node, "table", "removed", "secret"), IsCommitted());
+  ASSERT_THAT(Commit(node, {{Remove{"table", "removed"}}}), IsCommitted());
+  // The unloader names no successor.
+  const SessionPointer session = node.core().components().own_log.GetSession();
+  ASSERT_TRUE(node.Run(session->Release(session->Find(ShardId("table")), kNoDeadline)).ok());
+  sim::SimNode& other = cluster.StartNode("other", NodeMode::kTransient);
+  bool is_bound = false;
+  other.store().SetInterceptor([&](const sim::StoreEvent& event) -> Duration {
+    is_bound = is_bound || (event.method == StoreMethod::kPut && event.is_reply &&
+                            event.key == GetBindingKey("table"));
+    return is_bound ? 1min : 0min;
+  });
+  SpawnFuture(other.tasks(), other.Publish({"table", "unsent", {}}, {}));
+  ASSERT_TRUE(cluster.scheduler().RunUntil([&] { return is_bound; }, 5s));
+  cluster.CrashNode(other);
+
+  const TimePoint deadline = node.runtime().GetTime() + 5min;
+  EXPECT_EQ(node.Run(node.core().EraseGarbage(0s, deadline)).status().message(), "");
+  const ObjectTable& objects = cluster.server().objects();
+  for (const std::string& key : objects.ListKeys()) {
+    EXPECT_FALSE(std::string(objects.Get(key)->body).contains("secret")) << key;
+  }
+  EXPECT_THAT(ListNames(node, "table"), testing::ElementsAre("kept"));
 }
 
 }  // namespace

@@ -13,8 +13,16 @@ class PayloadPathTest : public ::testing::Test {
  protected:
   void StartNodes(LinkState path_state) {
     leader_ = &cluster_.StartNode("leader");
-    cluster_.default_config().tuning.admission.min_path_state = path_state;
+    FlowTuning& tuning = cluster_.default_config().tuning.admission;
+    if (path_state == LinkState::kBusy) {  // No headroom suffices, and no queue is short.
+      tuning.min_spare_headroom = 2;
+      tuning.min_pack_delay = -60min;
+    } else if (path_state == LinkState::kCongested) {  // Any large write congests the link.
+      tuning.min_slow_write_count = 0;
+      tuning.large_write_lifetime = 60min;
+    }
     origin_ = &cluster_.StartNode("origin");
+    origin_->pool().controller->link().RecordWrite(origin_->runtime().GetTime(), 60ms, 1 << 20);
     EXPECT_THAT(Publish(*leader_, "remote", "source"), IsCommitted());
     EXPECT_THAT(Publish(*origin_, "local", "source"), IsCommitted());
   }

@@ -31,6 +31,13 @@ Task<Result<RestoreProgress>> StartRestore(sim::SimNode& node, RestoreRequest re
   return RestoreParts(node.runtime(), node.core(), stage_part, std::move(request), stop_time);
 }
 
+MATCHER(IsRefusedAsDuplicate, "") {
+  *result_listener << arg.status().message();
+  return arg.code() == StatusCode::kPreconditionFailed &&
+         arg.status().message().contains("may duplicate its rows") &&
+         arg.status().message().contains("--restart");
+}
+
 class RestoreTest : public ::testing::Test {
  protected:
   explicit RestoreTest(uint32_t max_shard_count = 1,
@@ -65,6 +72,23 @@ class RestoreTest : public ::testing::Test {
     return {.namespace_name = "t",
             .to_namespace = "t",
             .before = CommitMutations({Drop{"t", "", is_permanent}}),
+            .keeps_existing = true};
+  }
+
+  // Returns the undo of `mutations` in "t".
+  RestoreRequest CommitUndoable(std::vector<Mutation> mutations, std::string prefix = "") {
+    return {.namespace_name = "t",
+            .to_namespace = "t",
+            .before = CommitMutations(std::move(mutations)),
+            .prefix = std::move(prefix),
+            .keeps_existing = true};
+  }
+
+  // Returns the restore of the current state of "t", which a view retains.
+  RestoreRequest OpenInPlaceRestore() {
+    return {.namespace_name = "t",
+            .to_namespace = "t",
+            .revision = GetNode().Run(GetNode().core().OpenView({"t", 120min}))->revision,
             .keeps_existing = true};
   }
 
@@ -240,6 +264,8 @@ TEST_F(RestoreTest, UndoOfAPermanentDropOfAPrefixNeedsThatPrefix) {
   MergeFirstParts();
   EXPECT_EQ(Restore(request).code(), StatusCode::kInvalidArgument);
   request.prefix = GetName(2);
+  EXPECT_THAT(Restore(request), IsRefusedAsDuplicate());  // No view shows what the drop has done.
+  request.restarts = true;
   ASSERT_TRUE(Restore(request).ok());
   EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("merged", GetName(2)));
 }
@@ -261,15 +287,116 @@ TEST_F(RestoreTest, UndoOfARemovalBindsNoSourceOfALaterMerge) {
   request.before = CommitMutations({Remove{"t", GetName(2)}, Remove{"t", GetName(3)}});
   MergeFirstParts();
   CommitMutations({Rename{"t", "merged", "moved"}});
-  EXPECT_THAT(Restore(request).status().message(), HasSubstr("\"moved\" has replaced it"));
-  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("moved"));
+  EXPECT_THAT(Restore(request), IsRefusedAsDuplicate());
   request.prefix = GetName(2);
+  EXPECT_THAT(Restore(request), IsRefusedAsDuplicate());
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("moved"));
+  request.restarts = true;
   ASSERT_TRUE(Restore(request).ok());
   EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("moved", GetName(2)));
   request.prefix = "";
-  request.restarts = true;
   ASSERT_TRUE(Restore(request).ok());
   EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(5));
+}
+
+TEST_F(RestoreTest, AMergeOfTwoTransactionsIsRecognizedInEitherOrder) {
+  for (const bool is_output_first : {true, false}) {
+    CommitMutations({Drop{"t"}, CreatePut(GetNode(), "t", "source")});
+    const RestoreRequest request = OpenInPlaceRestore();
+    std::vector<Mutation> steps{Remove{"t", "source"}, CreatePut(GetNode(), "t", "merged")};
+    CommitMutations({steps[is_output_first ? 1 : 0]});
+    CommitMutations({steps[is_output_first ? 0 : 1]});
+    EXPECT_THAT(Restore(request), IsRefusedAsDuplicate());
+    EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("merged"));
+  }
+}
+
+TEST_F(RestoreTest, ADropDoesNotHideAMergeOnceTheFeedHasExpired) {
+  ASSERT_TRUE(Restore(FillAndDrop(3)).ok());
+  const RestoreRequest request = OpenInPlaceRestore();
+  MergeFirstParts();
+  const RestoreRequest undo = CommitUndoable({Drop{"t", "p"}}, "p");
+  CommitMutations({CreatePut(GetNode(), "t", "new")});
+  RunFor(30min);
+  EXPECT_THAT(Restore(request), IsRefusedAsDuplicate());
+  ASSERT_TRUE(Restore(undo).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("merged", "new", GetName(2)));
+}
+
+TEST_F(RestoreTest, AnOldDropThatBoundANameIsNotUndoneBesideIt) {
+  ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
+  const RestoreRequest undo =
+      CommitUndoable({Drop{"t", "p"}, CreatePut(GetNode(), "t", "merged")}, "p");
+  RunFor(30min);
+  EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
+}
+
+TEST_F(RestoreTest, ADropIsNotUndoneBesideTheRestoreOfAnotherState) {
+  ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
+  const RestoreRequest before_merge = OpenInPlaceRestore();
+  MergeFirstParts();
+  const RestoreRequest undo = CommitUndoable({Drop{"t"}});
+  ASSERT_TRUE(Restore(before_merge).ok());
+  EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre(GetName(0), GetName(1)));
+}
+
+TEST_F(RestoreTest, TwoDropsWithARestoreBetweenThemAreNotBothUndone) {
+  ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
+  const RestoreRequest before_merge = OpenInPlaceRestore();
+  MergeFirstParts();
+  const RestoreRequest first_undo = CommitUndoable({Drop{"t"}});
+  ASSERT_TRUE(Restore(before_merge).ok());
+  const RestoreRequest second_undo = CommitUndoable({Drop{"t"}});
+  ASSERT_TRUE(Restore(first_undo).ok());
+  EXPECT_THAT(Restore(second_undo), IsRefusedAsDuplicate());
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("merged"));
+
+  // The third drop has the rows of the second one, although only undos lie between them.
+  const RestoreRequest third_undo = CommitUndoable({Drop{"t"}});
+  ASSERT_TRUE(Restore(second_undo).ok());
+  EXPECT_THAT(Restore(third_undo), IsRefusedAsDuplicate());
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre(GetName(0), GetName(1)));
+}
+
+TEST_F(RestoreTest, ARestoreWithoutPartsDoesNotPreventAnUndo) {
+  const RestoreRequest undo = FillAndDrop(1);
+  ASSERT_TRUE(Restore(OpenInPlaceRestore()).ok());
+  CommitMutations({CreatePut(GetNode(), "t", "second")});
+  ASSERT_TRUE(Restore(undo).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre(GetName(0), "second"));
+}
+
+TEST_F(RestoreTest, APrefixIsNotRestoredBesideAMergeWithAnotherPrefix) {
+  ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
+  RestoreRequest request = OpenInPlaceRestore();
+  request.keeps_existing = false;
+  request.prefix = GetName(1);
+  MergeFirstParts();
+  EXPECT_THAT(Restore(request), IsRefusedAsDuplicate());
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("merged"));
+}
+
+TEST_F(RestoreTest, TwoDropsAreUndoneBesideEachOtherAndNewParts) {
+  const RestoreRequest first_undo = FillAndDrop(1);
+  CommitMutations({CreatePut(GetNode(), "t", "second")});
+  const RestoreRequest second_undo = CommitUndoable({Drop{"t"}});
+  CommitMutations({CreatePut(GetNode(), "t", "third")});
+  ASSERT_TRUE(Restore(first_undo).ok());
+  ASSERT_TRUE(Restore(second_undo).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre(GetName(0), "second", "third"));
+}
+
+TEST_F(RestoreTest, ACheckOfTheTargetCoversOnlyTheNamesThatWereAbsentThen) {
+  ASSERT_TRUE(Restore(FillAndDrop(2002)).ok());
+  const RestoreRequest request = OpenInPlaceRestore();
+  CommitMutations({Remove{"t", GetName(0)}, Remove{"t", GetName(1000)}});
+  ASSERT_EQ(Restore(request, TimePoint())->next_start_after, GetName(999));
+  CommitMutations({Rename{"t", GetName(2001), "merged"}});
+  EXPECT_THAT(Restore(request), IsRefusedAsDuplicate());
+  const std::vector<std::string> names = ListNames(GetNode(), "t");
+  EXPECT_THAT(names, testing::Contains(GetName(1000)));
+  EXPECT_THAT(names, testing::Not(testing::Contains(GetName(2001))));
 }
 
 TEST_F(RestoreTest, StateOlderThanTheFeedIsNotRestoredBesideNewerParts) {
@@ -670,6 +797,18 @@ TEST_F(SplitRestoreTest, UndoOfAMergeBindsNoSourceBesideItsOutput) {
       .prefix = "p",
       .keeps_existing = true};
   EXPECT_THAT(Restore(request).status().message(), HasSubstr("may duplicate its rows"));
+}
+
+TEST_F(SplitRestoreTest, OnlyADropThatBoundNoNameIsUndoneBesideNewParts) {
+  Split();
+  CommitMutations({CreatePut(GetNode(), "t", "p0")});
+  const RestoreRequest undo = CommitUndoable({Drop{"t", "p"}}, "p");
+  CommitMutations({CreatePut(GetNode(), "t", "new")});
+  ASSERT_TRUE(Restore(undo).ok());
+  const RestoreRequest undo_of_merge =
+      CommitUndoable({Drop{"t", "p"}, CreatePut(GetNode(), "t", "merged")}, "p");
+  RunFor(30min);
+  EXPECT_THAT(Restore(undo_of_merge), IsRefusedAsDuplicate());
 }
 
 TEST_F(SplitRestoreTest, ConcurrentRequestsBesideAWriterShareOneRevision) {

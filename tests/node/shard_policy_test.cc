@@ -132,6 +132,27 @@ TEST_F(MeasuredPolicyTest, ALeaderThatSlowsDownHasTimeToBeReplaced) {
   EXPECT_TRUE(ContinuePolicy(10s));
 }
 
+TEST_F(MeasuredPolicyTest, CreditsDoNotHideASaturatedThread) {
+  load_.offered = load_.recently_offered = 30'000;
+  EXPECT_FALSE(RunPolicy(1min));
+  usage_.has_standing_queue = true;
+  EXPECT_FALSE(ContinuePolicy(250ms));
+  usage_.has_standing_queue = false;
+  EXPECT_TRUE(ContinuePolicy(250ms));
+}
+
+TEST_F(MeasuredPolicyTest, ALeaderThatServesInBurstsIsNotTakenForAFastOne) {
+  load_.offered = load_.recently_offered = 15'000;
+  usage_.has_standing_queue = true;
+  load_.served = 1000;
+  std::optional<ShardPlan> plan = RunPolicy(250ms);
+  for (const double served_load : {19'000, 1000, 19'000}) {
+    load_.served = served_load;
+    plan = ContinuePolicy(250ms);
+  }
+  EXPECT_TRUE(plan);
+}
+
 TEST_F(MeasuredPolicyTest, MergesAcrossShardsNeedMoreShardsAndGainNothingFromFew) {
   usage_.has_standing_queue = true;
   EXPECT_EQ(RunPolicy(1min).value().shard_count, 4);
@@ -163,6 +184,13 @@ TEST_F(MeasuredPolicyTest, AStarvedLeaderGetsOnlyTheShardsThatThreadsNeed) {
   EXPECT_GT(RunPolicy(1min, split).value().shard_count, 100);
 }
 
+TEST_F(MeasuredPolicyTest, AStarvedLeaderDoesNotSplitASmallNamespace) {
+  SetShardLoad(30);
+  load_.offered = load_.recently_offered = 500;
+  usage_.has_standing_queue = usage_.are_uploads_delayed = true;
+  EXPECT_FALSE(RunPolicy(1min));
+}
+
 TEST_F(MeasuredPolicyTest, OneLargeSampleOfAShardCausesNoFurtherSplit) {
   merge_key_count_ = 9;
   SetShardLoad(300);
@@ -170,6 +198,36 @@ TEST_F(MeasuredPolicyTest, OneLargeSampleOfAShardCausesNoFurtherSplit) {
   SetShardLoad(3000);
   EXPECT_FALSE(ContinuePolicy(250ms));
   EXPECT_TRUE(ContinuePolicy(1s));
+}
+
+TEST_F(MeasuredPolicyTest, AFullLinkThatOtherNodesFillCausesNoFurtherSplit) {
+  usage_.are_uploads_delayed = usage_.is_link_shared = true;
+  const ShardPlan split = RunPolicy(2s).value();
+  SetShardLoad(20'000.0 / split.shard_count);
+  EXPECT_FALSE(RunPolicy(1min, split));
+  usage_.is_link_shared = false;
+  EXPECT_GT(ContinuePolicy(2s).value().shard_count, split.shard_count);
+}
+
+TEST_F(MeasuredPolicyTest, OneStarvedLeaderAmongManyCausesNoFurtherSplit) {
+  const ShardPlan split{.shard_count = 18, .leader_capacity = 10'000};
+  usage_.has_standing_queue = true;
+  SetShardLoad(2500);
+  EXPECT_FALSE(RunPolicy(1min, split));
+  SetShardLoad(6000);
+  EXPECT_TRUE(ContinuePolicy(3s));
+}
+
+TEST_F(MeasuredPolicyTest, TheBacklogOfAStallCausesNoFurtherSplit) {
+  for (const ShardPlan& split : {ShardPlan{18, 10'000}, ShardPlan{32, 500}}) {
+    SetShardLoad(3000);
+    EXPECT_FALSE(RunPolicy(10s, split));
+    SetShardLoad(0);
+    EXPECT_FALSE(ContinuePolicy(3s));
+    SetShardLoad(12'000);
+    EXPECT_FALSE(ContinuePolicy(1s));
+    EXPECT_TRUE(ContinuePolicy(3s));
+  }
 }
 
 TEST(RequestMixTest, AShardWithAFewBusyKeysGainsFromASplit) {

@@ -48,6 +48,17 @@ struct ShardTest : testing::Test {
     return load.max_latency();
   }
 
+  // Returns the number of splits 3 s later.
+  uint64_t ProposeSplit(uint32_t shard_number, uint32_t generation, uint32_t shard_count) {
+    PeerRequest request = CreateShardRequest(ShardId(GetShardName("t", shard_number)), 0);
+    request.message.set_generation(generation);
+    request.message.mutable_shard()->mutable_split_proposal()->set_shard_count(shard_count);
+    sim::SimNode& node = *nodes[1];
+    EXPECT_TRUE(node.Run(node.core().components().shard_caller.Call(request, kNoDeadline)).ok());
+    cluster.scheduler().RunFor(3s);
+    return GetCounter("shard.splits");
+  }
+
   void WaitForJoin() {
     const uint64_t join_count = GetCounter("shard.joins");
     cluster.scheduler().RunFor(150s);  // A move of the first shard restarts the delay.
@@ -121,20 +132,37 @@ TEST_F(ShardTest, TheSuccessorRepeatsASplitWithoutMeasuringTheLoadAgain) {
 }
 
 TEST_F(ShardTest, TheFirstShardRunsOnlyAProposalOfItsGeneration) {
-  const auto propose = [&](uint32_t shard_number, uint32_t generation, uint32_t shard_count) {
-    PeerRequest request = CreateShardRequest(ShardId(GetShardName("t", shard_number)), 0);
-    request.message.set_generation(generation);
-    request.message.mutable_shard()->mutable_split_proposal()->set_shard_count(shard_count);
-    sim::SimNode& node = *nodes[1];
-    EXPECT_TRUE(node.Run(node.core().components().shard_caller.Call(request, kNoDeadline)).ok());
-    cluster.scheduler().RunFor(3s);
-    return GetCounter("shard.splits");
-  };
-  EXPECT_EQ(propose(/*shard_number=*/0, /*generation=*/0, /*shard_count=*/2), 1);
-  EXPECT_EQ(propose(/*shard_number=*/1, /*generation=*/0, /*shard_count=*/4), 1);
-  EXPECT_EQ(propose(/*shard_number=*/1, /*generation=*/1, /*shard_count=*/2), 1);
-  EXPECT_EQ(propose(/*shard_number=*/1, /*generation=*/1, /*shard_count=*/4), 2);
+  EXPECT_EQ(ProposeSplit(/*shard_number=*/0, /*generation=*/0, /*shard_count=*/2), 1);
+  EXPECT_EQ(ProposeSplit(/*shard_number=*/1, /*generation=*/0, /*shard_count=*/4), 1);
+  EXPECT_EQ(ProposeSplit(/*shard_number=*/1, /*generation=*/1, /*shard_count=*/2), 1);
+  EXPECT_EQ(ProposeSplit(/*shard_number=*/1, /*generation=*/1, /*shard_count=*/4), 2);
   EXPECT_EQ(ListNames(*nodes[2], "t"), names);
+}
+
+TEST_F(ShardTest, PublishesContinueWhileASplitWaitsForARunningTry) {
+  ASSERT_EQ(ProposeSplit(/*shard_number=*/0, /*generation=*/0, /*shard_count=*/2), 1);
+  ShardLeaderPointer shard;
+  for (size_t index = 0; shard == nullptr; ++index) {
+    shard = nodes.at(index)->core().components().own_log.Find(ShardId(GetShardName("t", 2)));
+  }
+  constexpr uint64_t kTryId = 7;
+  LockTable::Lock lock{.state = LockTable::State::kGranted};
+  lock.intent.set_try_id(kTryId);
+  lock.intent.set_home_shard(shard->namespace_name());
+  lock.intent.mutable_scope()->add_names("locked");
+  shard->active_try_ids().insert(kTryId);
+  shard->control().locks().Add(std::move(lock));
+
+  ASSERT_EQ(ProposeSplit(/*shard_number=*/1, /*generation=*/1, /*shard_count=*/4), 1);
+  ASSERT_GT(GetCounter("shard.queued_lock_waits"), 0);
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_THAT(Publish(*nodes[3], "t", fmt::format("q{}", index)), IsCommitted());
+  }
+  shard->control().locks().Erase(kTryId);
+  cluster.scheduler().RunFor(1s);
+  EXPECT_EQ(GetCounter("shard.splits"), 2);
+  EXPECT_EQ(GetCounter("shard.failed_reshards"), 0);
+  EXPECT_EQ(ListNames(*nodes[2], "t").size(), names.size() + 10);
 }
 
 TEST_F(ShardTest, APublishToASplitNamespaceNeedsNoIntent) {

@@ -241,6 +241,24 @@ TEST_F(TransferTest, AnErasureThatMissesTheSourceKeepsThePartsOfItsView) {
   EXPECT_FALSE(HasObjectWith("ap999"));
 }
 
+TEST_F(TransferTest, AnErasureEndsTheInheritedViewOfAnIdleTable) {
+  StartNodes();
+  FillTable("a", 1000);
+  ASSERT_TRUE(GetNode().Run(GetNode().core().OpenView({"a", 30min})).ok());
+  ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{"a", "b"}}}), IsCommitted());
+  ASSERT_THAT(Commit(GetNode(), {{Remove{"b", "p999"}}}), IsCommitted());
+  cluster_.scheduler().RunFor(30s);
+  ASSERT_EQ(GetCounter("view.released_inherited"), 0);
+  ASSERT_TRUE(HasObjectWith("ap999"));
+
+  const Result<CollectorRunReport> report =
+      GetNode().Run(GetNode().core().EraseGarbage(0s, GetNode().runtime().GetTime() + 90s));
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_EQ(GetCounter("view.released_inherited"), 1);
+  EXPECT_FALSE(HasObjectWith("ap999"));
+  EXPECT_EQ(ReadContent({"b", "p998"}), "ap998");
+}
+
 TEST_F(TransferTest, AnErasureWithoutAnOverrideKeepsTheRevisionsBeforeARename) {
   cluster_.default_config().options.collector.retention = 2min;
   StartNodes();
@@ -330,6 +348,88 @@ TEST_F(TransferTest, ADropIsUndoneAfterTheRenameOfItsTable) {
                                                    kNoDeadline, SourceAccess::kWrite));
   ASSERT_TRUE(restored.ok()) << restored.status().message();
   EXPECT_EQ(ListNames(GetNode(), "b"), names);
+}
+
+TEST_F(TransferTest, ADropIsNotUndoneAgainAfterTheRenameOfItsTable) {
+  StartNodes();
+  FillTable("a", 2);
+  const Outcome drop = Commit(GetNode(), {{Drop{"a"}}});
+  const auto undo_drop = [&](const std::string& target) {
+    const RestoreRequest request{.namespace_name = "a",
+                                 .to_namespace = target,
+                                 .before = drop.operation_id,
+                                 .keeps_existing = true};
+    return GetNode()
+        .Run(RestoreParts(GetNode().runtime(), GetNode().core(), {}, request, kNoDeadline))
+        .code();
+  };
+  ASSERT_EQ(undo_drop("a"), StatusCode::kOk);
+  ASSERT_THAT(Commit(GetNode(), {{Rename{"a", "p0", "merged"}}}), IsCommitted());
+  ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{"a", "b"}}}), IsCommitted());
+  EXPECT_EQ(undo_drop("b"), StatusCode::kPreconditionFailed);
+}
+
+TEST_F(TransferTest, ADropIsNotUndoneBesideARestoreUnderAnotherName) {
+  StartNodes();
+  FillTable("a", 2);
+  const Result<View> view = GetNode().Run(GetNode().core().OpenView({"a", 120min}));
+  ASSERT_TRUE(view.ok());
+  const auto restore = [&](RestoreRequest request) {
+    request.keeps_existing = true;
+    return GetNode()
+        .Run(RestoreParts(GetNode().runtime(), GetNode().core(), {}, std::move(request),
+                          kNoDeadline))
+        .code();
+  };
+  ASSERT_THAT(Commit(GetNode(), {{Rename{"a", "p0", "merged"}}}), IsCommitted());
+  const Outcome drop = Commit(GetNode(), {{Drop{"a"}}});
+  ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{"a", "b"}}}), IsCommitted());
+  ASSERT_EQ(restore({.namespace_name = "a", .to_namespace = "b", .revision = view->revision}),
+            StatusCode::kOk);
+  ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{"b", "c"}}}), IsCommitted());
+  EXPECT_EQ(restore({"a", "c", drop.operation_id}), StatusCode::kPreconditionFailed);
+}
+
+TEST_F(TransferTest, ADropIsNotUndoneBesideACopyThatHasReplacedItsTable) {
+  StartNodes();
+  FillTable("a", 2);
+  const Outcome drop = Commit(GetNode(), {{Drop{"a"}}});
+  const auto undo_drop = [&](const std::string& target) {
+    const RestoreRequest request{.namespace_name = "a",
+                                 .to_namespace = target,
+                                 .before = drop.operation_id,
+                                 .keeps_existing = true};
+    return GetNode()
+        .Run(RestoreParts(GetNode().runtime(), GetNode().core(), {}, request, kNoDeadline))
+        .code();
+  };
+  ASSERT_EQ(undo_drop("staging"), StatusCode::kOk);
+  ASSERT_THAT(Commit(GetNode(), {{ExchangeNamespaces{"a", "staging"}}}), IsCommitted());
+  ASSERT_THAT(Commit(GetNode(), {{Rename{"a", "p0", "merged"}}}), IsCommitted());
+  EXPECT_EQ(undo_drop("a"), StatusCode::kPreconditionFailed);
+}
+
+TEST_F(TransferTest, TheCheckOfATargetDoesNotOutlastItsExchange) {
+  StartNodes();
+  FillTable("a", 2);
+  ASSERT_THAT(Commit(GetNode(), {{SetProperties{"b", {}}}}), IsCommitted());
+  const Result<View> view = GetNode().Run(GetNode().core().OpenView({"a", 120min}));
+  ASSERT_TRUE(view.ok());
+  const auto restore_prefix = [&](const std::string& prefix) {
+    const RestoreRequest request{.namespace_name = "a",
+                                 .to_namespace = "a",
+                                 .revision = view->revision,
+                                 .prefix = prefix,
+                                 .keeps_existing = true};
+    return GetNode()
+        .Run(RestoreParts(GetNode().runtime(), GetNode().core(), {}, request, kNoDeadline))
+        .code();
+  };
+  ASSERT_THAT(Commit(GetNode(), {{ExchangeNamespaces{"a", "b"}}}), IsCommitted());
+  ASSERT_EQ(restore_prefix("p1"), StatusCode::kOk);
+  ASSERT_THAT(Commit(GetNode(), {{ExchangeNamespaces{"a", "b"}}}), IsCommitted());
+  ASSERT_THAT(Commit(GetNode(), {{Rename{"a", "p0", "merged"}}}), IsCommitted());
+  EXPECT_EQ(restore_prefix("p0"), StatusCode::kPreconditionFailed);
 }
 
 TEST_F(TransferTest, ARestoreAfterATransferBindsNoPartBesideItsMerge) {

@@ -4,6 +4,7 @@
 #include "pool/binding.h"
 #include "pool/unloaded_directory.h"
 #include "repair/repair.h"
+#include "sim/stored_message.h"
 #include "sim/world/store_client.h"
 #include "tests/node/cluster_fixture.h"
 
@@ -128,6 +129,22 @@ TEST_F(VolumeTest, RepairRestoresTheBindingAndTheDirectoryOfAnUnloadedNamespace)
   EXPECT_THAT(ListNames(cluster_.StartNode("second"), "table"), ElementsAre("part"));
 }
 
+TEST_F(VolumeTest, LateSnapshotOfAnEarlierTermLeavesTheMarker) {
+  CreateUnloadedTable();
+  const auto old_marker = sim::ParseOrAbort<pb::BindingMarker>(
+      sim::DecodeOrAbort<pb::Register>(GetObjects().Get(GetBindingMarkerKey("table"))->body)
+          .value());
+  sim::SimNode& node = cluster_.StartNode("second");
+  ASSERT_THAT(Publish(node, "table", "second"), IsCommitted());
+  RunFor(10min);
+  ASSERT_TRUE(IsTableUnloaded());
+  cluster_.CloseNode(node);
+  EXPECT_TRUE(
+      client_.runtime.Run(BindUnloadedTerm(client_.pool, ShardId("table"), old_marker, kNoDeadline))
+          .ok());
+  EXPECT_THAT(ListNames(cluster_.StartNode("third"), "table"), ElementsAre("part", "second"));
+}
+
 TEST_F(VolumeTest, LostMarkerOfAnUnloadedNamespaceIsALossAndNotAnEmptyTable) {
   CreateUnloadedTable();
   ASSERT_TRUE(GetObjects().Delete(GetBindingMarkerKey("table")).ok());
@@ -137,6 +154,21 @@ TEST_F(VolumeTest, LostMarkerOfAnUnloadedNamespaceIsALossAndNotAnEmptyTable) {
   EXPECT_EQ(node.Run(node.Fetch({"table", "part"})).code(), StatusCode::kCorrupt);
   EXPECT_THAT(Repair(/*discards_lost=*/true).remaining_problems, IsEmpty());
   EXPECT_THAT(ListNames(node, "table"), IsEmpty());
+}
+
+TEST_F(VolumeTest, DeferredDropSurvivesInTheDeltaOfACheckpoint) {
+  GetTuning().leader.max_parts_per_change = 2;
+  GetTuning().leader.purge_step_bytes = 1;
+  GetTuning().leader.log.checkpoint_segment_count = 2;
+  sim::SimNode& node = cluster_.StartNode("first");
+  CreateClones(node, 1000);
+  RunFor(5s);
+  ASSERT_THAT(Commit(node, {{Drop{"table"}}}), IsCommitted());
+  RunFor(300ms);
+  cluster_.CrashNode(node);
+  EXPECT_THAT(ListNames(cluster_.StartNode("reader", NodeMode::kReadOnly), "table"), IsEmpty());
+  EXPECT_GT(GetCounter("node.checkpoint_deltas_read"), 0);
+  EXPECT_LT(GetCounter("node.parts_purged"), 500);
 }
 
 TEST_F(VolumeTest, DeferredDropKeepsRevisionsAndSurvivesATakeover) {

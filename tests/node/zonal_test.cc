@@ -408,6 +408,23 @@ TEST_P(LostQuorumTest, RepairBesideTheLeaderKeepsItsLaterParts) {
 
 INSTANTIATE_TEST_SUITE_P(Zonal, LostQuorumTest, testing::Bool());
 
+TEST_F(ZonalTest, NodeThatKnowsNoZonalSetTakesOverFromAStalledLeader) {
+  sim::SimNode& leader = cluster_.StartNode("leader");
+  EXPECT_THAT(Publish(leader, "table", "a"), IsCommitted());
+  sim::SimNode& command = cluster_.StartNode("command", NodeMode::kTransient);
+  leader.store().SetInterceptor([](const sim::StoreEvent& /*event*/) -> Duration { return 10min; });
+  SpawnFuture(leader.tasks(), leader.Publish({"table", "stalled", {}}, {}));
+  RunFor(5s);
+  // The first read of a slot would load the description of the set.
+  const TimePoint end_time = cluster_.runtime().GetTime() + 3s;
+  command.store().SetInterceptor([&, log = GetLog(leader)](const sim::StoreEvent& event) {
+    const bool is_delayed = event.key.contains(log.ToString()) || event.key.starts_with("zonal");
+    return is_delayed ? std::max(end_time - cluster_.runtime().GetTime(), Duration::zero()) : 0s;
+  });
+  EXPECT_THAT(Publish(command, "table", "b"), IsCommitted());
+  command.store().SetInterceptor(nullptr);
+}
+
 TEST_F(ZonalTest, ErasureWaitsForABucketThatHasMissedDeletions) {
   sim::SimNode& node = cluster_.StartNode("first");
   const auto erase = [&] { return node.Run(node.core().EraseGarbage(0s, GetDeadline())).status(); };
@@ -419,6 +436,20 @@ TEST_F(ZonalTest, ErasureWaitsForABucketThatHasMissedDeletions) {
   EXPECT_FALSE(HoldsText(1, "secret"));
   GetBucket(0).SetFaults({});
   EXPECT_EQ(erase().message(), "");
+  EXPECT_FALSE(HoldsText(0, "secret"));
+}
+
+TEST_F(ZonalTest, ErasureWaitsForABucketThatThrottlesItsDeletions) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  EXPECT_THAT(Publish(node, "table", "a", "secret"), IsCommitted());
+  EXPECT_THAT(Commit(node, {{Remove{"table", "a"}}}), IsCommitted());
+  GetBucket(0).SetFaults({{.methods = {kDelete}, .throttle = 1}});
+  const auto report = SpawnFuture(node.tasks(), node.core().EraseGarbage(0s, GetDeadline()));
+  RunFor(3min);
+  EXPECT_TRUE(HoldsText(0, "secret"));
+  EXPECT_FALSE(HoldsText(1, "secret"));
+  GetBucket(0).SetFaults({});
+  EXPECT_EQ(node.Run(report.Take()).status().message(), "");
   EXPECT_FALSE(HoldsText(0, "secret"));
 }
 

@@ -72,6 +72,16 @@ TEST_F(LostRunsTest, DiscardsOnlyTheEntriesOfARunWithoutACopy) {
   EXPECT_THAT(FindProblems(), IsEmpty());
 }
 
+TEST(LostRunListTest, SalvageOmitsTheShadowsOfRunsInALostSection) {
+  pb::SnapshotPiece piece;
+  piece.add_shadows()->set_name("part");
+  ShardReplica replica(ShardId("table"));
+  EXPECT_EQ(replica.ApplyPiece(DecodedPiece(piece)).code(), StatusCode::kCorrupt);
+  replica.TolerateLostChanges();
+  EXPECT_EQ(replica.ApplyPiece(DecodedPiece(piece)).message(), "");
+  EXPECT_THAT(replica.state().part_table().shadows(), IsEmpty());
+}
+
 TEST_F(LostRunsTest, DiscardsAStoredPartWhoseBlobIsLost) {
   DeleteObjects(GetObjects().ListKeys("blobs/"));
   EXPECT_THAT(GetLostNames(Repair(kDiscard)), ElementsAre("table/b"));

@@ -92,6 +92,19 @@ TEST_F(ZonalGapTest, OneCurrentMirrorOfTwoReachableOnesShowsTheGap) {
             StatusCode::kCorrupt);
 }
 
+TEST_F(ZonalGapTest, RepairListsALostEndThatOnlyTheSlowestMirrorShows) {
+  PublishParts(1);
+  RejectMirrorWrites(0);
+  RejectMirrorWrites(1);
+  PublishParts(11);
+  CrashAndLoseSlots(5, 12);
+  cluster.zonal_buckets().SetFaults({});
+  GetBucket(2).SetFaults({{.latency_multiplier = 10}});
+  EXPECT_THAT(GetLostNames(Repair(kDiscard)), ElementsAre("table/"));
+  EXPECT_THAT(ListStoredNames("table"), SizeIs(5));
+  EXPECT_THAT(Repair({.verify_data = true}).remaining_problems, IsEmpty());
+}
+
 TEST_F(ZonalGapTest, GapIsReportedAlthoughTheMirrorsRejectedWrites) {
   PublishParts(1);
   for (size_t index = 0; index < kZonalBucketCount; ++index) {

@@ -2,27 +2,28 @@
 """docs/backup.md: the other workers take the parts of a failed one. The target lag is a minute.
 
 Two followers share a backup. The source's bucket then answers every request of the second one with
-503, while its destination works. With --control, there is no fault.
+503, while its destination works. The first one's listings of the source are slow, so that the
+second joins each run before the parts are assigned. With --control, there is no 503.
 """
 
 import json
 import os
 import subprocess
-import sys
 import time
 from pathlib import Path
 
-from _deployment import (
-    BIN_DIRECTORY,
-    STORE_CREDENTIALS,
-    Deployment,
-    report_findings,
-    send_request,
-    wait_until,
-)
+from _deployment import BIN_DIRECTORY, STORE_CREDENTIALS, report_findings, wait_until
+from _repair import IS_CONTROL, OperatorDeployment
 from _shards import Connection
 
 MAX_LAG_S = 60
+SLOW_LISTINGS = {
+    "client": "leader",
+    "key_prefix": "pool/",
+    "methods": ["LIST"],
+    "latency_multiplier": 10,
+}
+UNREACHABLE_SOURCE = {"client": "worker", "key_prefix": "pool/", "throttle": 1}
 
 
 def start_follower(deployment, client):
@@ -51,14 +52,12 @@ def get_reported_part_count(output_path):
     return max((json.loads(line).get("parts", 0) for line in complete_lines), default=0)
 
 
-with Deployment() as deployment:
+with OperatorDeployment("--latency", "s3") as deployment:
     connection = Connection(deployment.start_node("server"))
     connection.publish_part("table", "first")
     leader_output_path = start_follower(deployment, "leader")
     start_follower(deployment, "worker")
-    if "--control" not in sys.argv:
-        fault = {"client": "worker", "key_prefix": "pool/", "throttle": 1}
-        send_request(deployment.endpoint, "PUT", "/_emulator/faults", json.dumps(fault))
+    deployment.set_faults([SLOW_LISTINGS] + [UNREACHABLE_SOURCE] * (not IS_CONTROL))
     part_count = 1
     for batch_index in range(5):
         for index in range(100):

@@ -24,5 +24,6 @@ with Deployment() as deployment:
     store_parts_with_attributes(Connection(source), 10_000)
     names = [f"copy_{index}" for index in range(SNAPSHOT_COUNT)]
     with ThreadPoolExecutor(SNAPSHOT_COUNT) as executor:
-        list(executor.map(lambda name: send_snapshot(Connection(node), name), names))
+        outcomes = list(executor.map(lambda name: send_snapshot(Connection(node), name), names))
+    assert all(outcome.get("outcome") == "committed" for outcome in outcomes), outcomes
     report_peak_memory(node)

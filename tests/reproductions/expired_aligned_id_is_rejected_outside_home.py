@@ -6,17 +6,15 @@ must not get the 400 that means that the operation has not reached `b`.
 With --control, the id is plain.
 """
 
-import sys
-
+from _clients import IS_CONTROL, deedstore
 from _deployment import Deployment, generate_operation_id, report_findings, wait_until
 from _shards import Connection, fail_setup
-from deedstore import create_aligned_id
 
 with Deployment() as deployment:
     connection = Connection(deployment.start_node("server0", "--receipt-retention", "3"))
     connection.publish_part("b", "part")
     operation_id = (
-        generate_operation_id() if "--control" in sys.argv else create_aligned_id("a", "part")
+        generate_operation_id() if IS_CONTROL else deedstore.create_aligned_id("a", "part")
     )
     rename = {"type": "rename", "namespace": "b", "name": "part"}
     connection.commit_transaction([rename | {"to_namespace": "a", "to_name": "part"}], operation_id)

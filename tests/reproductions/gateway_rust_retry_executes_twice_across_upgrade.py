@@ -3,18 +3,16 @@
 
 The first tries commit on a gateway of 0.3.0, and their replies are ignored. Another client then
 writes both keys. The node restarts with this version, and gets the retries. All settings are the
-defaults. DEED_FORMAT_3_BIN_DIR names 0.3.0.
+defaults.
 
 With --control, the first node has this version too. --botocore and --cpp select that User-Agent.
 """
 
-import os
 import sys
-from pathlib import Path
 
-import _deployment
-from _deployment import BIN_DIRECTORY, Deployment, report_findings
-from _gateway import IS_CONTROL, S3Client, require_setup
+from _deployment import Deployment, report_findings
+from _gateway import S3Client, require_setup
+from _older_node import start_older_node
 
 USER_AGENTS = {"--botocore": "Botocore/1.40", "--cpp": "aws-sdk-cpp/1.11.833"}
 BODIES = {"PUT": b"older", "DELETE": b""}
@@ -29,11 +27,8 @@ def send_try(client, method, try_number):
     return client.send_request(method, f"/events/{method}", BODIES[method], None, headers).status
 
 
-require_setup("DEED_FORMAT_3_BIN_DIR" in os.environ, "DEED_FORMAT_3_BIN_DIR is not set")
 with Deployment() as deployment:
-    if not IS_CONTROL:
-        _deployment.BIN_DIRECTORY = Path(os.environ["DEED_FORMAT_3_BIN_DIR"]).resolve()
-    node = deployment.start_node("db-1")
+    node = start_older_node(deployment, "db-1")
     client = S3Client(node["s3_url"])
     for method in BODIES:
         require_setup(send_try(client, method, 1) in (200, 204), f"the first {method} failed")
@@ -41,7 +36,6 @@ with Deployment() as deployment:
         require_setup(status == 200, f"the later write got {status}")
     node["process"].terminate()
     node["process"].wait()
-    _deployment.BIN_DIRECTORY = BIN_DIRECTORY
     client = S3Client(deployment.start_node("db-1")["s3_url"])
     findings = []
     for method in BODIES:

@@ -97,6 +97,9 @@ def run_scenario(fault_name):
 
         def create_probe_receipt():
             """Its expiry shows that of the first run's receipt."""
+            # A run of receipts expires with its newest one. These fill one before the second job.
+            for _ in range(20):
+                put_object("other", b"traffic")
             probe_targets.append(f"/v1/namespaces/events/operations/{generate_operation_id()}")
             send_request(node["url"], "DELETE", probe_targets[0])
 

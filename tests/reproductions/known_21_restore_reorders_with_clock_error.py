@@ -12,7 +12,7 @@ import sys
 import time
 
 from _deployment import Deployment, report_findings
-from _shards import Connection, fail_setup, split_namespace
+from _shards import Connection, fail_setup, spread_namespace
 
 package_paths = subprocess.run(
     ["dpkg", "-L", "libfaketime"], capture_output=True, text=True, check=False
@@ -33,8 +33,7 @@ with Deployment() as deployment:
     ]
     connection = Connection(nodes[0])
     connection.publish_part("table", "seed")
-    split_namespace(nodes, "table")
-    time.sleep(5)
+    spread_namespace(nodes, "table")
     names = [f"part_{index:02}" for index in range(20)]
     operation_ids = []
     for name in names:

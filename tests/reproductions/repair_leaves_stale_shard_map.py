@@ -54,7 +54,9 @@ with OperatorDeployment() as deployment:
     marker_keys = deployment.list_keys("pool/created/namespaces/")
     for key in marker_keys[:-1] if IS_CONTROL else marker_keys:
         deployment.send_store_request("PUT", key, deployment.send_store_request("GET", key)[:-1])
-    exit_code, report = deployment.run_json("repair", "--discard-lost", "--timeout", "5")
+    exit_code, report = deployment.run_json(
+        "repair", "--discard-lost", "--divide-transactions", "--timeout", "5"
+    )
     require(exit_code == 0 and report["losses"], f"the repair exited with {exit_code}: {report}")
 
     def describe_failure(node):

@@ -29,9 +29,7 @@ with OperatorDeployment() as deployment:
     log_id = log_prefix.split("/")[-2]
     removal = {"type": "remove", "namespace": "other", "name": "part"}
     require(commit(writer, [removal])[0] == 200, "the removal failed")
-    (registration_key,) = (
-        key for key in deployment.list_keys("pool/") if log_id in key and log_prefix not in key
-    )
+    (registration_key,) = deployment.list_keys(f"pool/registrations/{log_id}")
 
     deployment.set_faults([{"key_prefix": log_prefix, "methods": ["PUT"], "error_before_apply": 1}])
     require(publish(writer, "table", "part", b"data", timeout_ms=500)[0] == 504, "no timeout")

@@ -7,16 +7,14 @@ shuts down. With --control, all servers keep running.
 
 import json
 import sys
-import time
 
 from _deployment import Deployment, report_findings
-from _shards import Connection, fail_setup, split_namespace
+from _shards import Connection, fail_setup, spread_namespace
 
 with Deployment() as deployment:
     nodes = [deployment.start_node(f"server{index}", "--split-load", "20") for index in range(4)]
     Connection(nodes[0]).publish_part("table", "seed")
-    split_namespace(nodes, "table")
-    time.sleep(5)
+    spread_namespace(nodes, "table")
     leader = next(node for node in nodes if "table#2" in Connection(node).list_led_shards())
     connection = Connection(next(node for node in nodes if node is not leader))
     names = [f"part_{index:02}" for index in range(20)]

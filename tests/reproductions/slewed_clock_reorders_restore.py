@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 from _deployment import Deployment, report_findings
-from _shards import Connection, fail_setup, split_namespace
+from _shards import Connection, fail_setup, spread_namespace
 
 is_control = "--control" in sys.argv
 # The error falls by 50 ms a second, which chrony permits by default, and ends at the time that the
@@ -67,8 +67,7 @@ with Deployment() as deployment:
     ]
     connection = Connection(nodes[0])
     connection.publish_part("table", "seed")
-    split_namespace(nodes, "table")
-    time.sleep(5)
+    spread_namespace(nodes, "table")
     names = [f"part_{index:02}" for index in range(20)]
     operation_ids = [connection.publish_part("table", name)["operation_id"] for name in names]
     time.sleep(2)

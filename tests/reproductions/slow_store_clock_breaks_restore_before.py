@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from _deployment import Deployment, report_findings
-from _shards import Connection, fail_setup, split_namespace
+from _shards import Connection, fail_setup, spread_namespace
 
 libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or fail_setup(
     "libfaketime is not installed"
@@ -38,8 +38,7 @@ with Deployment() as deployment:
         },
     )["endpoint"]
     nodes = [deployment.start_node(f"server{index}", "--split-load", "20") for index in range(3)]
-    split_namespace(nodes, "table")
-    time.sleep(6)  # The splits and moves end.
+    spread_namespace(nodes, "table")
     connection = Connection(nodes[0])
     names_by_shard = {}
     for name in (f"part{index}" for index in range(20)):

@@ -34,6 +34,8 @@ def create_parameter(name):
     if name in OPEN_BUGS:
         # Not strict, because most scripts depend on timing.
         marks.append(pytest.mark.xfail(reason=OPEN_BUGS[name], raises=BugShownError, strict=False))
+    if name == "gateway_etag_fails_java_sdk" and "AWS_JAVA_SDK_CLASSPATH" not in os.environ:
+        marks.append(pytest.mark.skip(reason="it needs a JDK and AWS_JAVA_SDK_CLASSPATH"))
     if name in KNOWN_BUGS["needs_idle_machine"]:
         marks.append(pytest.mark.needs_idle_machine)
     elif name in OPEN_BUGS:

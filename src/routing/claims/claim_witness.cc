@@ -14,7 +14,7 @@ namespace {
 // Pings detect a witness that has failed. A slow one must not end the chain, since the fences
 // would slow it further.
 constexpr Duration kWitnessRoundTimeout = 10s;
-// A round of this duration makes IsSlow true for `kSlowWitnessPeriod`.
+// A round of this duration makes IsSlow true for `kSlowWitnessPeriod`, and until a faster round.
 constexpr Duration kSlowRoundDuration = 500ms;
 constexpr Duration kSlowWitnessPeriod = 5s;
 constexpr size_t kClaimWitnessCount = 3;
@@ -32,7 +32,9 @@ void ClaimWitness::MaintainChain() {
   }
 }
 
-bool ClaimWitness::IsSlow() const { return runtime_.GetTime() < slow_end_time_; }
+bool ClaimWitness::IsSlow() const {
+  return is_last_round_slow_ || runtime_.GetTime() < slow_end_time_;
+}
 
 // A snapshot of a machine restores all its processes, so a peer on another host is preferred.
 std::vector<std::string> ClaimWitness::SelectWitnesses() {
@@ -91,13 +93,16 @@ Task<Status> ClaimWitness::SendRound() {
     }
   }
   // A first round also verifies its peers, which takes store requests.
-  if (!co_await replied.WaitUntil(is_decided, round_start_time_ + kSlowRoundDuration) &&
-      !is_first_round) {
+  if (co_await replied.WaitUntil(is_decided, round_start_time_ + kSlowRoundDuration)) {
+    is_last_round_slow_ = false;
+  } else if (!is_first_round) {
     runtime_.Count<"node.slow_witness_rounds">();
-    slow_end_time_ = kNoDeadline;
+    is_last_round_slow_ = true;
   }
   co_await replied.WaitUntil(is_decided);
-  slow_end_time_ = std::min(slow_end_time_, runtime_.GetTime() + kSlowWitnessPeriod);
+  if (is_last_round_slow_) {
+    slow_end_time_ = runtime_.GetTime() + kSlowWitnessPeriod;
+  }
   std::ranges::partition(witness_addresses_, [&](const std::string& address) {
     return counting_addresses.contains(address);
   });

@@ -26,8 +26,8 @@ class ClaimWitness {
   // Starts a round in the background if there is no chain, or no recent round for IsSlow.
   void MaintainChain();
 
-  // Returns true if a recent round was slow. Rounds and leaders are then likely to fail, and each
-  // failure costs a request to every shard for each id of a lease (S110).
+  // Returns true if the last or a recent round was slow. Rounds and leaders are then likely to
+  // fail, and each failure costs a request to every shard for each id of a lease (S110).
   bool IsSlow() const;
 
   // Returns 0 without a chain.
@@ -51,6 +51,7 @@ class ClaimWitness {
   std::vector<std::string> witness_addresses_;  // Those that counted the last round come first.
   pb::Request::WitnessRound next_round_;
   TimePoint round_start_time_ = TimePoint::min();  // Of the latest round.
+  bool is_last_round_slow_ = false;
   TimePoint slow_end_time_ = TimePoint::min();
   std::map<uint64_t, uint64_t> round_counts_;  // Of the chains of other nodes, by id.
   Coalescer rounds_{runtime_, [this] { return SendRound(); }};

@@ -35,7 +35,7 @@ PackWriter::PackWriter(PoolAccess& pool, ReferenceSource& references)
 
 // The end of an outage also ends the failures of packs, and its backlog must not enter the logs.
 bool PackWriter::IsSuspended() const {
-  return runtime_.GetTime() < suspension_end_time_ && !pool_.delay.IsRecovering(runtime_.GetTime());
+  return runtime_.GetTime() < suspension_end_time_ && !pool_.controller->IsRecovering();
 }
 
 bool PackWriter::IsBackgroundPackFull() const {
@@ -50,8 +50,11 @@ void PackWriter::StartNextWaiter() {
   }
 }
 
+// If even small requests take as long as the timeout, a pack would fail, and its bytes would be
+// sent twice to a store that has a backlog.
 bool PackWriter::CanAcceptPayload(size_t size_bytes) const {
   return unproven_bytes_ + size_bytes <= kMaxUnprovenBytes &&
+         pool_.controller->link().GetBaseLatency() < tuning_.pack_timeout &&
          !pool_.controller->writes().IsLimited() && !pool_.controller->reads().IsLimited() &&
          !IsSuspended();
 }

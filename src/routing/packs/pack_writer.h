@@ -99,7 +99,7 @@ class PackWriter {
   std::map<PayloadKey, Entry> entries_;
   size_t unproven_bytes_ = 0;
   TimePoint suspension_end_time_ = TimePoint::min();
-  FairQueue waiters_{tuning_};  // For room in a background pack.
+  FairQueue waiters_;  // For room in a background pack.
   Condition pack_ended_;
   TaskScope tasks_;
 };

@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <optional>
 
-#include "flow/flow_tuning.h"
+#include "flow/link_monitor.h"
 #include "format/peer.pb.h"
 
 namespace deed {

@@ -161,27 +161,35 @@ Task<Result<pb::Properties>> RevisionFinder::FindProperties(std::string namespac
                       QuoteText(namespace_name));
 }
 
-Task<Result<bool>> RevisionFinder::WerePartsTransferred(std::string namespace_name,
-                                                        std::string revision, std::string prefix,
-                                                        TimePoint deadline) {
+Task<Result<bool>> RevisionFinder::WasTransferred(std::string namespace_name, std::string revision,
+                                                  TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(
       const pb::RevisionToken token,
       TokenCodec(pool_id_, namespace_name).DecodeRevision("revision", revision));
   DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
                            co_await shards_.ReadProperties(namespace_name, deadline));
   // S153: a transfer sets the bound to at least the positions before it, and below its own.
-  if (properties.base_index() == 0 || token.shards().empty() ||
-      properties.base_index() < token.shards(0).position().index()) {
-    co_return false;
-  }
+  co_return properties.base_index() > 0 && !token.shards().empty() &&
+      properties.base_index() >= token.shards(0).position().index();
+}
+
+Task<Result<bool>> RevisionFinder::PrecedesPlainDrop(std::string namespace_name,
+                                                     std::string revision, std::string prefix,
+                                                     TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      pb::RevisionToken token,
+      TokenCodec(pool_id_, namespace_name).DecodeRevision("revision", revision));
+  token.clear_prefix();
   pb::ViewQuery query;
   query.set_lists_views(true);
   DEED_CO_ASSIGN_OR_RETURN(const History history,
                            co_await QueryShards(namespace_name, query, deadline));
-  co_return std::ranges::none_of(history.views, [&](const std::vector<pb::View>& shard_views) {
-    const pb::View& view = shard_views.front();
-    return view.has_drop() && CoversPrefix(view, prefix) &&
-           view.position().index() == token.shards(0).position().index();
+  const auto is_plain_drop = [&](const pb::View& view) {
+    return view.has_drop() && !view.drop().binds_names() && CoversPrefix(view, prefix);
+  };
+  co_return std::ranges::any_of(history.views, [&](const std::vector<pb::View>& shard_views) {
+    return std::ranges::all_of(shard_views, is_plain_drop) &&
+           GetViewRevision(shard_views).SerializeAsString() == token.SerializeAsString();
   });
 }
 

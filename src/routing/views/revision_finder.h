@@ -32,11 +32,14 @@ class RevisionFinder {
 
   Task<Result<ShardDrops>> ReadDrops(std::string namespace_name, TimePoint deadline);
 
-  // Returns true if the namespace was renamed or exchanged after `revision`, so that the parts of
-  // that state may have successors in any namespace. It returns false if a drop has removed those
-  // with `prefix` directly after that state.
-  Task<Result<bool>> WerePartsTransferred(std::string namespace_name, std::string revision,
-                                          std::string prefix, TimePoint deadline);
+  // Returns true if the namespace was renamed or exchanged after `revision`.
+  Task<Result<bool>> WasTransferred(std::string namespace_name, std::string revision,
+                                    TimePoint deadline);
+
+  // Returns true if the transaction directly after `revision` has dropped all names with `prefix`,
+  // has bound no name in the namespace, and can be undone.
+  Task<Result<bool>> PrecedesPlainDrop(std::string namespace_name, std::string revision,
+                                       std::string prefix, TimePoint deadline);
 
  private:
   struct History {

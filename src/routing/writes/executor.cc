@@ -166,7 +166,7 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
   }
   if (message.has_shard()) {
     pb::Reply reply =
-        co_await ServeShardRequest(runtime_, retention_, session, shard, request, deadline);
+        co_await ServeShardRequest(runtime_, retention_, own_log_, shard, request, deadline);
     if (message.shard().has_lock() && reply.code() == pb::Reply::OK) {
       reply.mutable_shard()->set_lock_time_ms(retention_.CreateTimestampMs());
     }
@@ -177,7 +177,10 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
     co_return co_await session->Query(shard, message, deadline, resolved_part);
   }
   Status status;
-  if (message.has_release_term() && message.release_term() == shard->term()) {
+  if (message.has_release_term()) {
+    if (message.release_term() != shard->term()) {  // S10: OK lets the caller bind the next term.
+      co_return MakeReply(pb::Reply::NOT_LEADER);
+    }
     co_await CloseClaimLease(witness_, shard, deadline);
     status = co_await session->Release(shard, deadline, message.successor_address());
   }

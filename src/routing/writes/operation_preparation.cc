@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -38,10 +39,11 @@ bool IsSnapshot(const pb::Mutation& mutation) { return mutation.type() == pb::Mu
 
 // The source's block, the part, its copy and the record are in memory together. The factors are
 // measured; see journal/bugs/snapshot_exceeds_memory_limit.md.
+constexpr uint64_t kSnapshotCopyCount = 4;
+
 uint64_t EstimateSnapshotBytes(const SerializedPart& part) {
-  constexpr uint64_t kCopyCount = 4;
   constexpr uint64_t kBytesPerPart = 400;
-  return kCopyCount * part.bytes().size() + kBytesPerPart;
+  return kSnapshotCopyCount * part.bytes().size() + kBytesPerPart;
 }
 
 bool IsGranted(const LockTable::Lock& lock) { return lock.state != LockTable::State::kQueued; }
@@ -56,14 +58,27 @@ Preparation::Preparation(SessionPointer session, const pb::Request& request)
   *input.blocks = BlockSet(&this->session->GetCatalogCache());
   input.home = GetNamespaceOfShard(request.namespace_name());
   input.max_parts_per_change = this->session->tuning().max_parts_per_change;
-  needs_snapshot_size = this->session->tuning().max_snapshot_memory_bytes != UINT64_MAX &&
-                        std::ranges::any_of(operation.mutations(), IsSnapshot);
+  input.max_resolved_bytes = this->session->tuning().max_resolved_bytes;
+  needs_memory = this->session->tuning().max_snapshot_memory_bytes != UINT64_MAX &&
+                 std::ranges::any_of(operation.mutations(), [](const pb::Mutation& mutation) {
+                   return IsSnapshot(mutation) || mutation.has_properties();
+                 });
 }
 
 Preparation::~Preparation() {
   if (pin_) {
     session->RemovePin(*pin_);
   }
+  if (queue_ != nullptr) {
+    queue_->erase(queue_entry_);
+  }
+}
+
+SnapshotQueue::iterator Preparation::JoinQueue(std::shared_ptr<SnapshotQueue> queue,
+                                               uint64_t size_bytes) {
+  DEED_CHECK(queue_ == nullptr);
+  queue_ = std::move(queue);
+  return queue_entry_ = queue_->insert(queue_->end(), size_bytes);
 }
 
 void Preparation::Pin(Epoch epoch) {
@@ -77,8 +92,8 @@ Preparation::Need Preparation::CollectNamespaces(TimePoint now) {
   if (!input.blocks->is_complete()) {
     return Need::kBlocks;
   }
-  if (needs_snapshot_size) {
-    return Need::kSnapshotSize;
+  if (needs_memory) {
+    return Need::kMemory;
   }
   if (input.exceeds_memory_limit) {  // Like an abort, this refusal needs no lock.
     AddView(input.home, session->Find(home_id));
@@ -177,8 +192,10 @@ Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::N
   if (need == Preparation::Need::kUnlock) {
     co_return co_await WaitForUnlock(std::move(preparation.blocking_shard), deadline);
   }
-  if (need == Preparation::Need::kSnapshotSize) {
-    co_return co_await MeasureSnapshots(preparation, deadline);
+  if (need == Preparation::Need::kMemory) {  // The operation holds no lock yet.
+    preparation.needs_memory = false;
+    DEED_CO_RETURN_IF_ERROR(co_await ReserveProperties(preparation, deadline));
+    co_return co_await ReserveSnapshots(preparation, deadline);
   }
   ShardLeaderPointer home = preparation.session->Find(preparation.home_id);
   DEED_CO_RETURN_IF_ERROR(co_await SelectLockedSources(preparation, deadline));
@@ -203,8 +220,52 @@ Task<Status> OperationPreparer::WaitForUnlock(ShardLeaderPointer shard, TimePoin
                   QuoteText(FormatShardName(shard->namespace_name())));
 }
 
-// The runs are compressed, so only a scan shows the size of their manifests.
-Task<Status> OperationPreparer::MeasureSnapshots(Preparation& preparation, TimePoint deadline) {
+// The home is charged for all, until the unloader counts each shard's own properties.
+Task<Status> OperationPreparer::ReserveProperties(Preparation& preparation, TimePoint deadline) {
+  uint64_t size_bytes = 0;
+  for (const pb::Mutation& mutation : preparation.operation.mutations()) {
+    size_bytes += mutation.properties().ByteSizeLong();
+  }
+  if (woken_shards_.CountsProperties(size_bytes)) {
+    DEED_CO_RETURN_IF_ERROR(co_await woken_shards_.WaitForSpace(deadline));
+    woken_shards_.RecordProperties(preparation.session->Find(preparation.home_id), size_bytes);
+  }
+  co_return Status();
+}
+
+// The parts of an earlier snapshot take memory until they are flushed.
+Task<Status> OperationPreparer::ReserveSnapshots(Preparation& preparation, TimePoint deadline) {
+  LogSession& session = *preparation.session;
+  const uint64_t max_bytes = session.tuning().max_snapshot_memory_bytes;
+  DEED_CO_ASSIGN_OR_RETURN(const uint64_t size_bytes,
+                           co_await MeasureSnapshots(preparation, deadline));
+  preparation.input.exceeds_memory_limit = size_bytes > max_bytes;
+  if (size_bytes == 0 || size_bytes > max_bytes) {
+    co_return Status();
+  }
+  const auto entry = preparation.JoinQueue(snapshot_queue_, size_bytes);
+  const auto get_needed_bytes = [&] {
+    const uint64_t resident_bytes = session.flushable_bytes();
+    const uint64_t excess_bytes =
+        resident_bytes - std::min(resident_bytes, session.tuning().catalog.max_resident_bytes);
+    return std::accumulate(snapshot_queue_->begin(), std::next(entry),
+                           kSnapshotCopyCount * excess_bytes);
+  };
+  while (get_needed_bytes() > max_bytes) {
+    if (!(co_await session.WaitForFlush(deadline)).ok()) {
+      co_return MakeError(StatusCode::kOverloaded,
+                          "timeout while a snapshot waits for {} of the {} bytes that the "
+                          "memory-limit permits for all snapshots",
+                          size_bytes, max_bytes);
+    }
+  }
+  co_return Status();
+}
+
+// The runs are compressed, so only a scan shows the size of their manifests. It ends above the
+// limit.
+Task<Result<uint64_t>> OperationPreparer::MeasureSnapshots(const Preparation& preparation,
+                                                           TimePoint deadline) {
   const uint64_t max_bytes = preparation.session->tuning().max_snapshot_memory_bytes;
   uint64_t size_bytes = 0;
   const auto add_parts = [&](std::vector<PartPointer> parts) -> Task<Status> {
@@ -221,9 +282,7 @@ Task<Status> OperationPreparer::MeasureSnapshots(Preparation& preparation, TimeP
       DEED_CO_RETURN_IF_ERROR(size_bytes > max_bytes ? Status() : status);
     }
   }
-  preparation.input.exceeds_memory_limit = size_bytes > max_bytes;
-  preparation.needs_snapshot_size = false;
-  co_return Status();
+  co_return size_bytes;
 }
 
 // A lock would create an absent namespace, so such a source counts as empty without one.

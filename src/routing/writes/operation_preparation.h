@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory>
 #include <optional>
 #include <set>
@@ -7,16 +8,21 @@
 #include <vector>
 
 #include "catalog/planner.h"
+#include "leader/woken_shards.h"
 #include "routing/reads/sharded_reader.h"
 #include "sharding/distributed_transaction.h"
 
 namespace deed {
 
+// The snapshots of one node that run or wait for memory, in arrival order, by their estimated
+// bytes.
+using SnapshotQueue = std::list<uint64_t>;
+
 // What an operation acquires before its record can be appended: the parts that it copies from other
 // leaders under an epoch pin, and the intents of the shards that it cannot change in that record.
 class Preparation {
  public:
-  enum class Need { kNothing, kBlocks, kUnlock, kSnapshotSize, kCopiedParts, kIntents };
+  enum class Need { kNothing, kBlocks, kUnlock, kMemory, kCopiedParts, kIntents };
 
   Preparation(SessionPointer session, const pb::Request& request);
   Preparation(const Preparation&) = delete;
@@ -26,6 +32,9 @@ class Preparation {
   // Keeps the log's min_epoch at or below `epoch` (S16).
   void Pin(Epoch epoch);
   std::optional<Epoch> pin() const { return pin_; }
+
+  // Enters `queue` until this object is destroyed. Requires that it has not entered one.
+  SnapshotQueue::iterator JoinQueue(std::shared_ptr<SnapshotQueue> queue, uint64_t size_bytes);
 
   // Returns what the operation needs before one record of this leader can execute it. With
   // kNothing, it sets `input.namespaces`, which the caller must release before it suspends or
@@ -40,7 +49,8 @@ class Preparation {
   // The absent namespaces that only clones with `ignore_missing` read. They are not locked.
   std::vector<std::string> ignored_sources;
   PlannerInput input;
-  bool needs_snapshot_size = false;   // Until `input.exceeds_memory_limit` is known.
+  // Until its snapshots and properties have memory, or `input.exceeds_memory_limit` is set.
+  bool needs_memory = false;
   ShardLeaderPointer blocking_shard;  // For kUnlock.
   std::unique_ptr<DistributedTransaction> transaction;
 
@@ -49,14 +59,16 @@ class Preparation {
   void AddView(const std::string& name, const ShardLeaderPointer& shard);
 
   std::optional<Epoch> pin_;
+  std::shared_ptr<SnapshotQueue> queue_;
+  SnapshotQueue::iterator queue_entry_;
 };
 
 // The steps of a Preparation that suspend.
 class OperationPreparer {
  public:
   OperationPreparer(const CommitTry::Dependencies& commit, NamespaceReader& reader,
-                    ShardedReader& shards)
-      : commit_(commit), reader_(reader), shards_(shards) {}
+                    ShardedReader& shards, WokenShards& woken_shards)
+      : commit_(commit), reader_(reader), shards_(shards), woken_shards_(woken_shards) {}
 
   // Tries to satisfy `need`. Success with kIntents sets `preparation.transaction`.
   Task<Status> Satisfy(Preparation& preparation, Preparation::Need need, const PeerRequest& request,
@@ -66,7 +78,9 @@ class OperationPreparer {
   Task<Status> WaitForUnlock(ShardLeaderPointer shard, TimePoint deadline);
 
  private:
-  Task<Status> MeasureSnapshots(Preparation& preparation, TimePoint deadline);
+  Task<Status> ReserveProperties(Preparation& preparation, TimePoint deadline);
+  Task<Status> ReserveSnapshots(Preparation& preparation, TimePoint deadline);
+  Task<Result<uint64_t>> MeasureSnapshots(const Preparation& preparation, TimePoint deadline);
   Task<Status> SelectLockedSources(Preparation& preparation, TimePoint deadline);
   Task<Status> ConfirmAbsence(const std::vector<std::string>& namespace_names, TimePoint deadline);
   Task<Status> ReadCopiedParts(Preparation& preparation, TimePoint deadline);
@@ -76,6 +90,8 @@ class OperationPreparer {
   Runtime& runtime_ = commit_.runtime;
   NamespaceReader& reader_;
   ShardedReader& shards_;
+  WokenShards& woken_shards_;
+  const std::shared_ptr<SnapshotQueue> snapshot_queue_ = std::make_shared<SnapshotQueue>();
 };
 
 }  // namespace deed

@@ -84,8 +84,8 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
   call.has_blobs = !call.submission.holds.empty();
   const auto tracked_payload = admission_.TrackPayload(call.home, request.payload.size());
   request.message.set_payload_bytes(request.payload.size());
-  request.message.set_offered_load(static_cast<float>(admission_.demand().RecordArrival(
-      call.home, GetDivisibleLoad(request, id), runtime_.GetTime())));
+  request.message.set_offered_load(
+      static_cast<float>(admission_.RecordArrival(call.home, GetDivisibleLoad(request, id))));
 
   Result<pb::Reply> reply = co_await SendToHome(call);
   if (reply.ok() && !IsExecuted(*reply)) {

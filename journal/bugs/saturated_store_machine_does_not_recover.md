@@ -1,0 +1,12 @@
+# Takeovers and readers keep a saturated store machine saturated (open)
+
+**Found** in two runs of [the fleet](../fleet-release.md), in which one machine of the emulated store lost five of its eight cores to other tenants. The emulator keeps all objects of a log on one machine.
+
+**How it shows.** That machine went from about 1,000 GETs a second to over 7,000, and then stopped reporting its counters. With 1,000 nodes, about 3% of the calls stalled for the remaining 50 s. No answer was wrong.
+
+**Cause, from the counters.** The logs on that machine became slow. Other nodes began to seal them, and up to 45 readers a second loaded them from the store. Each load reads a whole tail from the same machine, and its hedges open new connections.
+A slow machine sends no 503, so no rate limit starts.
+
+**Not tried.** Readers could ask the successor instead of the store, and a limit could follow the latency of each key range.
+
+**Test.** There is none. `stalled_store_machine_collapses_fleet` covers a machine that stalls and returns, not one that stays slow.
