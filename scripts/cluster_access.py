@@ -19,15 +19,17 @@ from processes import JsonObject
 
 ACCESS_KEY_ID = "deed-access-key"
 POOL_URL = "s3://deed/pool"
-PORT_RANGE = (10_000, 30_000)  # Below the ephemeral ports, which a client's connection may hold.
+# Below the ports of `deed cluster up`, and the ephemeral ones, which a connection may hold.
+PORT_RANGE = (10_000, 20_000)
 
 
 def find_free_ports(count: int) -> range:
     for _ in range(100):
-        first_port = random.randrange(*PORT_RANGE)
+        first_port = random.randrange(PORT_RANGE[0], PORT_RANGE[1] - count)
         with contextlib.suppress(OSError):
             for port in range(first_port, first_port + count):
-                socket.create_server(("127.0.0.1", port)).close()
+                with socket.socket() as probe:  # SO_REUSEADDR would accept a reserved port.
+                    probe.bind(("127.0.0.1", port))
             return range(first_port, first_port + count)
     raise OSError(f"no {count} consecutive free ports in {PORT_RANGE}")
 

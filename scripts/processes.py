@@ -1,10 +1,13 @@
 """The server processes of tests and benchmarks, which kill, pause and restart them."""
 
 import contextlib
+import itertools
 import os
 import select
 import signal
+import socket
 import subprocess
+import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -17,6 +20,38 @@ JsonObject = dict[str, Any]
 MAX_QUOTED_LOG_LENGTH = 2000
 
 
+class PortReservations:
+    """Keeps other tests from selecting the loopback ports of `command` before its restart.
+
+    A socket that is bound but does not listen refuses connections, and lets the process bind.
+    """
+
+    def __init__(self, command: list[str]) -> None:
+        self._pending_ports = {
+            int(address.rpartition(":")[2])
+            for option, address in itertools.pairwise(map(str, command))
+            if option.endswith("-listen") and address.startswith("127.0.0.1:")
+        }
+        self._sockets = contextlib.ExitStack()
+        weakref.finalize(self, self._sockets.close)
+
+    def reserve_until(self, has_exited: Callable[[], bool]) -> None:
+        """A node that drains closes its listeners at different times, long before it exits."""
+
+        def reserve_closed_ports() -> bool:
+            is_last_try = has_exited()
+            for port in list(self._pending_ports):
+                with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+                    reservation = stack.enter_context(socket.socket())
+                    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                    reservation.bind(("127.0.0.1", port))
+                    self._sockets.enter_context(stack.pop_all())
+                    self._pending_ports.discard(port)
+            return is_last_try or not self._pending_ports
+
+        wait_until(reserve_closed_ports, "closed ports", poll_interval_s=0.002)
+
+
 class Process:
     """Signals go through a pidfd, so they cannot reach a process that reuses the pid."""
 
@@ -25,6 +60,7 @@ class Process:
         self.description = description
         self.log_path = log_path
         self.child: subprocess.Popen[bytes] | None = None
+        self._ports = PortReservations(description["command"])
         if "pid" in description:
             self._open_pidfd()
         else:
@@ -63,7 +99,8 @@ class Process:
         if self.wait_for_exit(0):
             code = self.get_exit_code()
             log = self.log_path.read_text(errors="replace")[-MAX_QUOTED_LOG_LENGTH:]
-            raise RuntimeError(f"the process of {self.log_path} exited with code {code}: {log}")
+            last_line = log.rstrip().rpartition("\n")[2]
+            raise RuntimeError(f"{last_line} (exit code {code}; end of {self.log_path}: {log})")
 
     def wait_until_ready(self, send_request: Callable[[], object]) -> None:
         """Waits until `send_request` raises no OSError. Fails at once if the process exits."""
@@ -78,6 +115,15 @@ class Process:
     def send_signal(self, signal_number: signal.Signals) -> None:
         self.check_running()
         self.send_signal_if_running(signal_number)
+        if signal_number in (signal.SIGKILL, signal.SIGTERM):
+            pidfd = os.dup(self._pidfd)  # A restart closes the original.
+            threading.Thread(target=self._reserve_ports, args=[pidfd], daemon=True).start()
+
+    def _reserve_ports(self, pidfd: int) -> None:
+        try:
+            self._ports.reserve_until(lambda: bool(select.select([pidfd], [], [], 0)[0]))
+        finally:
+            os.close(pidfd)
 
     def send_signal_if_running(self, signal_number: signal.Signals) -> None:
         with contextlib.suppress(ProcessLookupError):

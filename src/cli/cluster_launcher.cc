@@ -11,6 +11,7 @@
 #include "cli/cluster_process.h"
 #include "cli/file_io.h"
 #include "cli/gateway_arguments.h"
+#include "runtime/file_limit.h"
 #include "store/store_config.h"
 
 namespace deed {
@@ -20,14 +21,6 @@ constexpr const char* kAnyLoopbackPort = "127.0.0.1:0";
 constexpr const char* kEmulatorAccessKey = "deed-access-key";
 constexpr const char* kEmulatorSecretKey = "deed-secret-key";
 constexpr std::array kZonalBuckets = {"deed--az1--x-s3", "deed--az2--x-s3", "deed--az3--x-s3"};
-
-// Replaces the port 0 of an option with the address that the process bound.
-void PinAddress(ClusterProcess& process, std::string_view option, std::string_view address) {
-  if (address.starts_with("http://")) {
-    address.remove_prefix(std::string_view("http://").size());
-  }
-  *std::next(std::ranges::find(process.command, option)) = address;
-}
 
 void AppendArguments(const std::vector<std::string>& arguments, ClusterProcess& process) {
   process.command.insert(process.command.end(), arguments.begin(), arguments.end());
@@ -53,6 +46,7 @@ Status ClusterLauncher::StartAll() {
   if (error) {
     return MakeFileError("read", "/proc/self/exe", error.value());
   }
+  RaiseOpenFileLimit();  // Each node has three reserved ports.
   std::random_device random;
   cluster_.env[kClusterIdVariable] = fmt::format("{:08x}{:08x}", random(), random());
   DEED_RETURN_IF_ERROR(options_.store.endpoint.empty() ? StartEmulator() : RecordStore());
@@ -60,7 +54,7 @@ Status ClusterLauncher::StartAll() {
   cluster_.env[kGatewayAccessKeyVariable] = gateway.access_key_id;
   cluster_.env[kGatewaySecretVariable] = gateway.secret_access_key;
   for (size_t index = 0; index < plan_.node_count; ++index) {
-    cluster_.nodes.push_back(DescribeNode(index));
+    DEED_ASSIGN_OR_RETURN(cluster_.nodes.emplace_back(), DescribeNode(index));
   }
   if (plan_.has_zonal_logs) {
     DEED_RETURN_IF_ERROR(EnableZonalLogs());
@@ -80,8 +74,8 @@ Status ClusterLauncher::StartEmulator() {
   DEED_ASSIGN_OR_RETURN(const StoreConfig config,
                         ResolveStoreConfig(store, [](const char*) { return std::string(); }));
   ClusterProcess& emulator = cluster_.emulator.emplace();
-  emulator.command = {executable_.parent_path() / "deed-emulator", "--listen", kAnyLoopbackPort,
-                      "--bucket", config.bucket};
+  emulator.command = {executable_.parent_path() / "deed-emulator", "--bucket", config.bucket};
+  DEED_RETURN_IF_ERROR(AppendListenOption("--listen", emulator));
   AppendArguments(plan_.emulator_arguments, emulator);
   for (const char* bucket :
        std::span(kZonalBuckets).first(plan_.has_zonal_logs ? kZonalBuckets.size() : 0)) {
@@ -91,7 +85,6 @@ Status ClusterLauncher::StartEmulator() {
   DEED_RETURN_IF_ERROR(StartProcess(emulator, GetLogPath(emulator)));
   DEED_ASSIGN_OR_RETURN(const Json ready, WaitUntilReady(emulator));
   store.endpoint = GetString(ready, "endpoint");
-  PinAddress(emulator, "--listen", store.endpoint);
   store.region = config.region;
   options_.store = store;
   return RecordStore();
@@ -132,13 +125,22 @@ Status ClusterLauncher::EnableZonalLogs() const {
   return admin->EnableZonalLogs({kZonalBuckets.begin(), kZonalBuckets.end()});
 }
 
-ClusterProcess ClusterLauncher::DescribeNode(size_t index) const {
+Status ClusterLauncher::AppendListenOption(const std::string& option, ClusterProcess& process) {
+  DEED_ASSIGN_OR_RETURN(PortReservation port, PortReservation::Create());
+  AppendArguments({option, port.GetAddress()}, process);
+  ports_.push_back(std::move(port));
+  return {};
+}
+
+Result<ClusterProcess> ClusterLauncher::DescribeNode(size_t index) {
   ClusterProcess node{.server_id = fmt::format("server-{}", index), .env = cluster_.env};
   node.command = {executable_, "node", "--server-id", node.server_id};
   AppendArguments({"--pool", cluster_.pool, "--endpoint", cluster_.endpoint}, node);
-  AppendArguments({"--listen", kAnyLoopbackPort, "--peer-listen", kAnyLoopbackPort}, node);
   // A local cluster has gateways whether or not they are used.
-  AppendArguments({"--s3-listen", kAnyLoopbackPort, "--s3-allow-short-retention"}, node);
+  for (const char* option : {"--listen", "--peer-listen", "--s3-listen"}) {
+    DEED_RETURN_IF_ERROR(AppendListenOption(option, node));
+  }
+  AppendArguments({"--s3-allow-short-retention"}, node);
   AppendArguments(plan_.node_arguments, node);
   if (cluster_.emulator) {
     // The suffix is the client name by which the emulator's faults can select this node.
@@ -154,10 +156,7 @@ Status ClusterLauncher::StartNodes(std::span<ClusterProcess> nodes) {
   for (ClusterProcess& node : nodes) {
     DEED_ASSIGN_OR_RETURN(const Json ready, WaitUntilReady(node));
     node.url = GetString(ready, "url");
-    PinAddress(node, "--listen", node.url);
     node.s3_url = GetString(ready, "s3_url");
-    PinAddress(node, "--s3-listen", node.s3_url);
-    PinAddress(node, "--peer-listen", GetString(ready, "peer_address"));
   }
   return {};
 }

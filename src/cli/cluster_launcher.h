@@ -7,6 +7,7 @@
 
 #include "cli/cluster_file.h"
 #include "cli/common_options.h"
+#include "cli/port_reservation.h"
 #include "runtime/termination_signals.h"
 #include "server/json.h"
 
@@ -34,7 +35,8 @@ class ClusterLauncher {
   Status StartEmulator();
   Status RecordStore();
   Status EnableZonalLogs() const;
-  ClusterProcess DescribeNode(size_t index) const;
+  Status AppendListenOption(const std::string& option, ClusterProcess& process);
+  Result<ClusterProcess> DescribeNode(size_t index);
   Status StartNodes(std::span<ClusterProcess> nodes);
   Result<Json> WaitUntilReady(const ClusterProcess& process);
   std::filesystem::path GetLogPath(const ClusterProcess& process) const;
@@ -45,6 +47,7 @@ class ClusterLauncher {
   std::filesystem::path executable_;
   TerminationSignals signals_;
   ClusterFile cluster_;
+  std::vector<PortReservation> ports_;
 };
 
 // Ends the nodes, and then the emulator, which they need to hand over their namespaces. Returns the

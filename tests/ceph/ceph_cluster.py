@@ -6,8 +6,9 @@ import subprocess
 import uuid
 from pathlib import Path
 
+from cluster_access import find_free_ports
 from harness import TIMEOUT_S, wait_until
-from minio import ACCESS_KEY_ID, SECRET_ACCESS_KEY, LocalStore, find_free_ports
+from minio import ACCESS_KEY_ID, SECRET_ACCESS_KEY, LocalStore
 
 CONFIGURATION = """
 [global]

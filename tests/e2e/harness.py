@@ -5,12 +5,10 @@ import dataclasses
 import functools
 import http.client
 import io
-import itertools
 import json
 import os
 import re
 import signal
-import socket
 import ssl
 import subprocess
 import tarfile
@@ -25,6 +23,7 @@ import deed_processes
 from cluster_access import create_certificate  # noqa: F401
 from deed_processes import BINARY_DIRECTORY, DEED, REPOSITORY_ROOT, create_environment  # noqa: F401
 from local_cluster import LocalCluster
+from processes import PortReservations
 
 # Stricter than the defaults of the fault runs: a shorter timeout, and no retry of an OSError.
 TIMEOUT_S = 120
@@ -129,7 +128,7 @@ class Node:
         self.description = description
         self.server_id = description["server_id"]
         self.url = description["url"]
-        self._port_reservations = contextlib.ExitStack()
+        self._ports = PortReservations(description.get("command", []))
 
     def request(self, method, path, body=None, headers=None, **query):
         return send_request(self.url, method, path, body, headers, **query)
@@ -172,32 +171,8 @@ class Node:
 
     def kill(self, signal_number=signal.SIGKILL):
         self.send_signal(signal_number)
-        self._reserve_ports()
+        self._ports.reserve_until(lambda: not is_running(self.description["pid"]))
         wait_until(lambda: not is_running(self.description["pid"]))
-
-    def _reserve_ports(self):
-        """Keeps the kernel from assigning the node's ports to another test before its restart.
-
-        A socket that is bound but does not listen refuses connections, and lets the node bind.
-        A node that drains closes its listeners at different times, long before it exits.
-        """
-        pending_ports = {
-            int(address.rpartition(":")[2])
-            for option, address in itertools.pairwise(self.description.get("command", []))
-            if option.endswith("-listen")
-        }
-
-        def reserve_closed_ports():
-            for port in list(pending_ports):
-                with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-                    reservation = stack.enter_context(socket.socket())
-                    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                    reservation.bind(("127.0.0.1", port))
-                    self._port_reservations.enter_context(stack.pop_all())
-                    pending_ports.remove(port)
-            return not pending_ports
-
-        deed_processes.wait_until(reserve_closed_ports, "closed ports", poll_interval_s=0.002)
 
 
 @contextlib.contextmanager

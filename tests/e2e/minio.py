@@ -3,12 +3,11 @@
 import contextlib
 import dataclasses
 import os
-import random
-import socket
 import subprocess
 from pathlib import Path
 
 import pytest
+from cluster_access import find_free_ports
 from harness import REPOSITORY_ROOT, TIMEOUT_S, create_certificate, create_environment, wait_until
 
 MINIO = REPOSITORY_ROOT / ".tools/bin/minio"
@@ -54,17 +53,6 @@ class LocalStore:
 def require_program(path):
     if not path.exists():
         pytest.skip(f"{path} is missing; run ./run install, which needs micromamba")
-
-
-def find_free_ports(count):
-    """Avoids Linux's ephemeral range, where any outgoing connection could take a port first."""
-    ports = []
-    for port in random.sample(range(10_000, 32_768), 1000):
-        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            ports.append(port)
-        if len(ports) == count:
-            return ports
-    raise AssertionError(f"found {len(ports)} of {count} free ports")
 
 
 def install_certificate(directory):

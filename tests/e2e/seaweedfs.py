@@ -4,8 +4,9 @@ import contextlib
 import json
 import subprocess
 
+from cluster_access import find_free_ports
 from harness import REPOSITORY_ROOT, wait_until
-from minio import ACCESS_KEY_ID, SECRET_ACCESS_KEY, LocalStore, find_free_ports, require_program
+from minio import ACCESS_KEY_ID, SECRET_ACCESS_KEY, LocalStore, require_program
 
 WEED = REPOSITORY_ROOT / ".tools/bin/weed"
 COMPONENTS = ("master", "volume", "filer", "s3")

@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import signal
+import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -67,6 +68,17 @@ def test_emulator_command_restarts_it_on_the_same_port(start_cluster):
     (cluster.directory / "cluster.json").write_text(json.dumps(description))
     cluster.nodes[0].publish(NAMESPACE, "after", files).expect(200)
     assert cluster.nodes[0].read_part(NAMESPACE, "before") == files
+
+
+def test_other_listeners_cannot_get_the_ports_of_a_killed_node(start_cluster):
+    node = start_cluster(1).nodes[0]
+    ports = [int(url.rpartition(":")[2]) for url in (node.url, node.description["s3_url"])]
+    first_ephemeral_port = Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0]
+    assert max(ports) < int(first_ephemeral_port)
+    node.kill()
+    for port in ports:
+        with socket.socket() as probe, pytest.raises(OSError, match="in use"):
+            probe.bind(("127.0.0.1", port))
 
 
 def test_up_passes_the_addressing_style_to_the_nodes(start_cluster):
