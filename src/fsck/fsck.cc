@@ -18,7 +18,7 @@ using Checkpoint = pb::FsckCheckpoint;
 
 // A try is repeated if it fails after a round has committed and its pin is lost. That takes a pause
 // of this process, a `deed gc resume`, or credentials that cannot write a pin. A try that has
-// traced only one side of a transfer is repeated too (S155).
+// traced only one side of a transfer (S155) or of a split or join (S125) is repeated too.
 constexpr int kMaxTryCount = 5;
 
 // Returns a state without an index if the survey has reported the stored one.
@@ -150,8 +150,7 @@ Task<Result<std::vector<std::string>>> CheckUnderLease(FsckContext& context, Fsc
         const std::unique_ptr<FsckPass> pass,
         co_await StartPass(context, lease, std::exchange(checkpoint, std::nullopt), mode));
     const Result<bool> is_valid = co_await RunPass(context, lease, *pass);
-    if (is_valid.status().GetDetail<DividedTransfer>() == nullptr ||
-        try_count + 1 == kMaxTryCount) {
+    if (is_valid.status().GetDetail<DividedTrace>() == nullptr || try_count + 1 == kMaxTryCount) {
       DEED_CO_RETURN_IF_ERROR(is_valid.status());
     }
     if (!is_valid.ok() || !*is_valid) {
@@ -172,6 +171,13 @@ Task<Result<std::vector<std::string>>> CheckUnderLease(FsckContext& context, Fsc
                       "the collector committed a round during each of {} tries; run `deed gc "
                       "pause` first",
                       kMaxTryCount);
+}
+
+// The pin keeps the segments in which the verification finds the parts that move during it.
+Task<Status> VerifyDataUnderLease(FsckContext& context, FsckLease& lease,
+                                  const std::vector<std::string>& namespace_names) {
+  DEED_CO_RETURN_IF_ERROR((co_await lease.Acquire(/*suspends=*/false)).status());
+  co_return co_await VerifyData(context, namespace_names, SweepScope::kPool);
 }
 
 }  // namespace
@@ -195,11 +201,12 @@ Task<Result<FsckReport>> CheckPool(PoolAccess& pool, uint32_t member_shard_count
     co_return AddContext(namespace_names.status(),
                          "interrupted; `--resume` continues within 30 minutes");
   }
-  co_await lease.Release();
-  DEED_CO_RETURN_IF_ERROR(namespace_names.status());
-  if (options.verify_data || context.repair_checks.HasSuspects()) {
-    DEED_CO_RETURN_IF_ERROR(co_await VerifyData(context, *namespace_names, SweepScope::kPool));
+  Status status = namespace_names.status();
+  if (status.ok() && (options.verify_data || context.repair_checks.HasSuspects())) {
+    status = co_await VerifyDataUnderLease(context, lease, *namespace_names);
   }
+  co_await lease.Release();
+  DEED_CO_RETURN_IF_ERROR(status);
   DEED_CO_RETURN_IF_ERROR(IgnoreUnwritableState(co_await RecordDamagedBlobs(context)));
   co_return std::move(context.report);
 }

@@ -44,7 +44,7 @@ Task<Status> FsckPass::Run() {
   const Status status = co_await (is_replacement ? Replace() : Check());
   checkpoints.CancelAll();
   has_used_checkpoint_ = lease_.has_checkpoint();
-  if (IsTransient(status.code()) && status.GetDetail<DividedTransfer>() == nullptr &&
+  if (IsTransient(status.code()) && status.GetDetail<DividedTrace>() == nullptr &&
       lease_.has_checkpoint()) {
     co_return status;
   }

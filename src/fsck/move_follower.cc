@@ -94,20 +94,28 @@ Task<Status> MoveFollower::AddIntents(const std::string& shard_name, const Names
   co_return Status();
 }
 
-// A log that is registered and retired between two polls is in a cut between them (S20).
+// A log that is registered and retired between two polls is in a cut between them (S20). During a
+// pin, a round retires only logs that have ended in the pinned cut, and deletes the later roots.
 Task<Status> MoveFollower::AddLogsOfNewCuts(std::set<LogId>& logs) {
   DEED_CO_ASSIGN_OR_RETURN(
       const Revision<pb::CollectorState> state,
       co_await FindRegister<pb::CollectorState>(context_.pool, std::string(kCollectorStateKey),
                                                 context_.GetDeadline()));
   pb::CollectorObject name = state.value.index();
-  while (name.round() > followed_round_.value_or(0)) {
+  followed_round_ = followed_round_.value_or(name.round());
+  const auto keeps_new_logs = [&](const pb::IndexPin& pin) {
+    return pin.index().round() <= *followed_round_;
+  };
+  if (std::ranges::any_of(state.value.pins(), keeps_new_logs)) {
+    co_return Status();
+  }
+  while (name.round() > *followed_round_) {
     DEED_CO_ASSIGN_OR_RETURN(const IndexRootPointer root,
                              co_await ReadIndexRoot(context_.pool, name, context_.GetDeadline()));
     for (const pb::LogCut& cut : root->cut()) {
       logs.insert({cut.log_id()});
     }
-    name = followed_round_ ? root->parent() : pb::CollectorObject();
+    name = root->parent();
   }
   followed_round_ = state.value.index().round();
   co_return Status();
@@ -117,7 +125,7 @@ Task<Status> MoveFollower::VisitLogs(LogVisitor visit) {
   DEED_CO_ASSIGN_OR_RETURN(std::set<LogId> logs, co_await ReadRegisteredLogs(context_));
   Status cut_status = co_await AddLogsOfNewCuts(logs);
   if (!followed_round_ && context_.IsDamage(cut_status)) {
-    cut_status = Status();  // No round can follow a damaged index.
+    cut_status = Status();  // No round can follow a damaged `gc/state`.
   }
   for (const LogId log : logs) {
     if (!logs_.contains(log)) {

@@ -61,7 +61,7 @@ class MoveFollower {
 
   FsckContext& context_;
   std::map<LogId, FollowedLog> logs_;
-  std::optional<uint64_t> followed_round_;  // `logs_` includes the cut of this round.
+  std::optional<uint64_t> followed_round_;  // Logs that ended by its cut are followed or older.
   // By try id and shard. The runs of an aborted try may list parts that were collected since.
   std::map<std::pair<uint64_t, std::string>, Move> prepared_moves_;
   std::set<uint64_t> committed_try_ids_;

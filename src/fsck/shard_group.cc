@@ -85,9 +85,12 @@ Task<> ShardGroup::RefreshShards(const NameSet& namespace_names, NameSet& outdat
                                        kConcurrentShardLoadCount * maps_.size(), load);
   for (const std::string& namespace_name : outdated_names) {
     const pb::ShardMap& map = maps_.at(namespace_name);
-    for (const uint32_t number : GetShardNumbers(map, GetCurrentGeneration(map))) {
-      const std::string name = GetShardName(namespace_name, number);
-      shards_.try_emplace(name, context_, name);
+    // The runs also have the changes of shards that have left since `names` were listed.
+    for (uint32_t generation = 0; generation <= GetCurrentGeneration(map); ++generation) {
+      for (const uint32_t number : GetShardNumbers(map, generation)) {
+        const std::string name = GetShardName(namespace_name, number);
+        shards_.try_emplace(name, context_, name);
+      }
     }
   }
 }
@@ -124,7 +127,8 @@ Result<PartTable> ShardGroup::SelectTable(const std::string& name) const {
   if (GetCurrentGeneration(control.map()) > GetCurrentGeneration(map)) {
     return MakeError(StatusCode::kUnavailable,
                      "namespace {} was split or joined while its catalog runs were read",
-                     QuoteText(GetNamespaceOfShard(name)));
+                     QuoteText(GetNamespaceOfShard(name)))
+        .WithDetail(DividedTrace{});
   }
   PartTable table = state.part_table();
   for (const LockTable::Lock& lock : std::views::values(control.locks().locks())) {

@@ -28,7 +28,7 @@ class ShardGroup {
 
   explicit ShardGroup(FsckContext& context) : context_(context) {}
 
-  // Loads the shards with `names`, and the others of the newest maps that they show.
+  // Loads the shards with `names`, and all others that the newest maps have ever had.
   Task<> Load(std::vector<std::string> names);
 
   // Returns the table of a loaded shard, with the stored parts that it has in the group's

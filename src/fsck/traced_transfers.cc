@@ -74,7 +74,7 @@ Task<Status> CheckTracedTransfers(FsckContext& context, const pb::FsckCheckpoint
   co_return is_divided ? MakeError(StatusCode::kUnavailable,
                                    "a large namespace was renamed or exchanged while its parts "
                                    "were counted; start a new check")
-                             .WithDetail(DividedTransfer{})
+                             .WithDetail(DividedTrace{})
                        : Status();
 }
 

@@ -22,8 +22,9 @@ Task<Result<bool>> ReadIsDecided(FsckContext& context, const pb::Intent& intent)
 // Records that a traced state lacks the transfers that `change` prepares.
 void RecordUntracedTransfers(const pb::Change& change, pb::FsckCheckpoint& progress);
 
-// A detail of the error of CheckTracedTransfers. Only a new trace can succeed, not a resumed one.
-struct DividedTransfer {};
+// A detail of the error of a trace that has only one side of a transfer, a split or a join. Only a
+// new trace can succeed, not a resumed one.
+struct DividedTrace {};
 
 // Fails with kUnavailable if one traced state includes a transfer of runs that another one lacks.
 Task<Status> CheckTracedTransfers(FsckContext& context, const pb::FsckCheckpoint& progress);
