@@ -25,12 +25,43 @@ after a later write ([the bug](bugs/gateway_abandoned_call_with_id_replaces_late
 eight generations were all aborted gets 503 and has no effect, which we prefer to an unprotected last generation. A try that cannot reach the leader uses no further generation.
 An unknown SDK that states `attempt=1` in every try has only one. Letting it pass all eight failed two tests, because a refusal must then abort all of them.
 
-**What remains.** A delayed copy can reach the leader before its abort, and the abort is lost if the node crashes, if it times out, or if 4,096 are
-pending. A node can also pause between its check and its send. `REACH_COPY_OVERTAKES_ABORT` in `model/abandoned_try.pml` shows the state. A proxy that keeps its connection open hides the departure altogether.
+## The fence
 
-**No complete fix exists.** Let the network, or a proxy, delay a request together with its FIN. The client times out and writes the key again. Then the request arrives
+The abort alone was not safe. A copy could overtake it, and it was lost when the node crashed, when it timed out, and when 4,096 were pending. So the order of two
+events now replaces it: the sender has a position of the leader's recent writes (`WriteHistory`), and only then checks its client. A write that starts after the client has left
+is after that position, so the leader sees it and returns the try unexecuted. Only a sender whose client still waits sends it again.
+
+| Option | Result |
+|---|---|
+| Repeating the abort until it has an outcome | It ends with the process, and a copy can still overtake it. |
+| A deadline in the request | It needs two clocks, and does not cover a short delay. |
+| Comparing the version of the name | It misses a later deletion of an absent name, and a create with a deletion. So the history has the names of operations, and not their changes. |
+| A fence without locks | A name that others write within each round trip, or a drop in a busy table, would never commit. So the second check runs under a lock in the leader's memory. |
+| A fence in each participant of two phases | Not built. Such a try usually waits for its locks behind writes of the same names, so its fence would be outdated. Its sender instead checks the client between the intents and the decision. |
+
+The costs: one more round trip to the leader, with the payload, if the name was written since the node's last reply from that shard, if over 1,024 other names were, or if the operation has
+two phases. If the sender fails during a check under locks, the names stay locked for 0.5 s, and that time doubles with each check of one try. A shard that has had such a write keeps 4 KiB.
+None of these was measured. The abort stays, since it usually keeps a delayed copy from taking effect at all.
+
+## What no node can fix
+
+**A delay before the gateway.** Let the network, or a proxy, delay a request together with its FIN. The client times out and writes the key again. Then the request arrives
 before the FIN. The gateway receives the same bytes in the same order as if a live client with a slower clock had sent the request after that write, and it must execute that one.
-The later write does not name the abandoned call, so it cannot fence it. A client that needs the order uses `If-Match`.
+The later write does not name the abandoned call, so it cannot fence it. A client that needs the order uses `If-Match`. `REACH_HIDDEN_DEPARTURE` in `model/abandoned_try.pml` shows the state,
+and `gateway_write_behind_proxy_replaces_later_write` shows it on the real programs.
+
+**A retry without an id.** Each of these pairs of histories gives every node the same requests, with the same replies sent. They differ only in whether a reply reached the client.
+
+| Requests | As a retry after a lost reply, the last must | As a new call, it must |
+|---|---|---|
+| PUT x; another client's PUT y; PUT x | leave y | store x |
+| DELETE or a drop; another client's PUT; the same DELETE or drop | leave the object | remove it |
+| Create x; another client's DELETE; create x | leave the key absent | create it, as when a lock with constant content is taken again after it was broken |
+
+A retry is signed again, so its date and signature equal those of a new call. A node can only refuse both. For the create, the write marker would permit that, but a correct lock would then be
+unavailable for an hour after each release. For the HTTP API, it would mean refusing every drop and overwrite without `Idempotency-Key`, which correct clients that never retry send today.
+A retry with an invocation id after `receipt-retention` is the same case: it states no time of its first try, so once the receipt is gone, it equals a retry whose first try never arrived. Keeping receipts for ever would only move the limit to the store's size.
+What exists is built: ids of the client (`Idempotency-Key`, `x-amz-meta-deed-call-id`), the markers of conditional writes, and the fence for a try that is still on its way.
 
 ## Clients that close only their own side
 
@@ -43,4 +74,4 @@ The later write does not name the abandoned call, so it cannot fence it. A clien
 | A keepalive probe | A socket that was closed recently acknowledges it too. |
 | Sending `HTTP/1.1 `, the start of every response, early | Chosen for the HTTP API. A closed socket answers with a reset, and an open one with an acknowledgement. |
 
-The probe is sent once, so a half-closed client that reads it and leaves later is not noticed.
+A `close()` after the shutdown sends nothing, so each check needs a new probe. The nine bytes are sent one at a time, and after the ninth the node sends the operation no more.

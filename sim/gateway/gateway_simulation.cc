@@ -37,13 +37,14 @@ class GatewaySimulation {
  public:
   explicit GatewaySimulation(uint64_t seed) : cluster_({.latency = kS3Latency, .seed = seed}) {}
 
-  GatewayReport Run() {
+  GatewayReport Run(const NetworkOptions& network_options) {
     for (size_t index = 0; index < kGatewayCount; ++index) {
       RestartGateway(index);
     }
     SimGateway& gateway = *gateways_.front();
     copy_source_ =
         gateway.node().Run(gateway.WriteObject({"bucket", "source", "source"}, 1min))->parts.at(0);
+    cluster_.network().SetOptions(network_options);
     for (size_t index = 0; index < kClientCount; ++index) {
       tasks_.Spawn(RunClient(index));
       tasks_.Spawn(RunSequence(index));
@@ -54,6 +55,7 @@ class GatewaySimulation {
     const bool have_clients_ended =
         cluster_.scheduler().RunUntil([this] { return tasks_.size() == 0; });
     DEED_CHECK(have_clients_ended);
+    cluster_.network().SetOptions({});
     cluster_.scheduler().RunFor(1min);  // The abandoned tries end.
     CheckCalls();
     return std::move(report_);
@@ -263,6 +265,14 @@ class GatewaySimulation {
 
 }  // namespace
 
-GatewayReport RunGatewaySimulation(uint64_t seed) { return GatewaySimulation(seed).Run(); }
+GatewayReport RunGatewaySimulation(uint64_t seed) {
+  GatewayReport report = GatewaySimulation(seed).Run({});
+  // S92: a forwarded copy can then overtake its abort, or outlive its gateway.
+  for (const std::string& violation :
+       GatewaySimulation(seed).Run({.delay_probability = 0.1, .max_delay = 20s}).violations) {
+    report.violations.push_back("with delayed peer messages, " + violation);
+  }
+  return report;
+}
 
 }  // namespace deed::sim

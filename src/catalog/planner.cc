@@ -264,8 +264,11 @@ class Planner {
     const PartFields fields = GetFieldsForCopy(source, span_buffer_);
     const std::string attributes = mutation.replaces_attributes() ? EncodeAttributes(mutation)
                                                                   : std::string(fields.attributes);
+    const uint64_t ttl_ms = mutation.type() == pb::Mutation::CLONE && operation_.clears_clone_ttls()
+                                ? 0
+                                : fields.ttl_ms;
     if (!mutation.has_upload() && mutation.remove_paths().empty()) {
-      BindTarget(mutation, fields.content, attributes, fields.ttl_ms);
+      BindTarget(mutation, fields.content, attributes, ttl_ms);
       return std::nullopt;
     }
     if (!work_.SpendOnRebuilding(GetPlainBytes(source) + GetPlainBytes(mutation.content().files()) +
@@ -283,7 +286,7 @@ class Planner {
     if (MaybeRefusal refusal = CheckResolvedSize(*derived)) {
       return refusal;
     }
-    BindTarget(mutation, GetContentFields(*derived, span_buffer_), attributes, fields.ttl_ms);
+    BindTarget(mutation, GetContentFields(*derived, span_buffer_), attributes, ttl_ms);
     return std::nullopt;
   }
 

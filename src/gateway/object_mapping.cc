@@ -88,7 +88,7 @@ HttpHeaders DecodeMetadata(const Attributes& attributes) {
 }
 
 bool ObjectValue::IsStoredIn(const Part& object) const {
-  return object.info.manifest_id == manifest_id &&
+  return object.info.manifest_id == manifest_id && object.info.ttl_ms == 0 &&
          RemoveChecksums(object.attributes) == RemoveChecksums(attributes);
 }
 

@@ -237,11 +237,12 @@ Task<Result<Outcome>> PoolClient::Submit(Transaction transaction) const {
   co_return RequireFinalOutcome(co_await CommitForCaller(std::move(transaction)));
 }
 
-// An S3 client cannot wait for an operation or abort it. After a 503, it sends another one.
+// An S3 client cannot wait for an operation or abort it. After a 503, it sends another one. It can
+// neither see nor remove a TTL, so its copies get none.
 Task<Result<Outcome>> PoolClient::CommitForCaller(Transaction transaction) const {
   transaction.principal = trace_ == nullptr ? "" : trace_->principal;
-  return service_.CommitForCaller(std::move(transaction), caller_, UnresolvedPolicy::kAbort,
-                                  trace_);
+  return service_.CommitForCaller(std::move(transaction), caller_, UnresolvedPolicy::kAbort, trace_,
+                                  /*clears_clone_ttls=*/true);
 }
 
 Task<Result<Outcome>> PoolClient::Abort(OperationRequest request) const {

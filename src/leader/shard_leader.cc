@@ -4,11 +4,30 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/internal_parts.h"
 #include "catalog/lookup.h"
 #include "catalog/queries.h"
 #include "gc/pool_periods.h"
 
 namespace deed {
+namespace {
+
+// Call it before `control` releases the locks of these intents.
+void RecordResolvedIntents(const Change& change, ShardControl& control, WriteHistory& history) {
+  if (!history.is_started()) {
+    return;
+  }
+  for (const PartPointer& part : change.removed) {
+    if (!part->name().starts_with(kIntentPrefix)) {
+      continue;
+    }
+    if (const LockTable::Lock* lock = control.locks().Find(ParseTryId(part->name()))) {
+      history.RecordWrite(lock->intent.scope());
+    }
+  }
+}
+
+}  // namespace
 
 ShardLeader::ShardLeader(ShardReplica replica, uint64_t term, RetentionClock& retention,
                          TimePoint now)
@@ -33,6 +52,7 @@ void ShardLeader::Apply(const Change& change, const pb::Slot& slot, uint64_t eff
   unproven_edits_.AddPriorIndex(prior_index, appended_position(), effective_position);
   ++change_count_;
   unproven_edits_.Add(change, appended_position(), effective_position);
+  RecordResolvedIntents(change, control_, gate_.write_history());
   if (control_.Apply(change)) {
     gate_.NotifyChange();
   }

@@ -6,6 +6,7 @@
 
 #include "catalog/shard_control.h"
 #include "leader/namespace_fence.h"
+#include "leader/write_history.h"
 #include "runtime/condition.h"
 
 namespace deed {
@@ -34,6 +35,7 @@ class WriteGate {
   std::optional<TimePoint>& last_publication_time() { return last_publication_time_; }
 
   NamespaceFence& fence() { return fence_; }
+  WriteHistory& write_history() { return write_history_; }
 
  private:
   // Cuts run in batches, since overlapping ones could pause the writes without a gap.
@@ -51,6 +53,7 @@ class WriteGate {
   bool has_refused_lock_ = false;  // During the latest drain.
   std::optional<TimePoint> last_publication_time_;
   NamespaceFence fence_;
+  WriteHistory write_history_;
   Condition changed_;
 };
 

@@ -1,21 +1,20 @@
 #include "net/http_caller.h"
 
 #include <string_view>
-#include <utility>
 
 #include "runtime/backoff.h"
 
 namespace deed {
 namespace {
 
-// Every response starts with these bytes.
+// Every response starts with these bytes. Each of them is one probe.
 constexpr std::string_view kProbe = "HTTP/1.1 ";
 
 }  // namespace
 
 // close() and shutdown(SHUT_WR) send the same FIN. Only their answers to data differ: a reset or an
-// acknowledgement.
-Task<bool> HttpCaller::IsWaiting() {
+// acknowledgement. A close() after a shutdown sends nothing, so only a further probe shows it.
+Task<bool> HttpCaller::CheckConnection(bool needs_new_probe) {
   // Some clients, such as asyncio, keep the socket open until their close_notify is answered.
   if (stream_.PeekCloseNotify()) {
     co_return false;
@@ -25,8 +24,12 @@ Task<bool> HttpCaller::IsWaiting() {
       state != PeerState::kClosed || policy_ == HalfClosePolicy::kReject) {
     co_return state == PeerState::kOpen;
   }
-  if (!std::exchange(is_probed_, true)) {
-    probe_bytes_ = stream_.TryWrite(kProbe);
+  if (needs_new_probe || probe_bytes_ == 0) {
+    if (probe_bytes_ == kProbe.size()) {
+      co_return false;
+    }
+    // If the socket accepts no byte, those that it holds are the probe.
+    probe_bytes_ += stream_.TryWrite(kProbe.substr(probe_bytes_, 1));
   }
   Backoff backoff(runtime_, 1ms, 100ms);  // An acknowledgement causes no event.
   while (socket.GetUnacknowledgedBytes() > 0 && socket.GetPeerState() == PeerState::kClosed) {
@@ -36,7 +39,8 @@ Task<bool> HttpCaller::IsWaiting() {
 }
 
 Task<> HttpCaller::WaitForDeparture() {
-  while (!stream_.PeekCloseNotify() && (!stream_.IsHungUp() || co_await IsWaiting())) {
+  while (!stream_.PeekCloseNotify() &&
+         (!stream_.IsHungUp() || co_await CheckConnection(/*needs_new_probe=*/false))) {
     co_await stream_.WaitForInputEvent();
   }
 }

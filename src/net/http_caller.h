@@ -14,17 +14,19 @@ class HttpCaller final : public Caller {
   HttpCaller(Runtime& runtime, Stream& stream, HalfClosePolicy policy)
       : runtime_(runtime), stream_(stream), policy_(policy) {}
 
-  Task<bool> IsWaiting() override;
+  Task<bool> IsWaiting() override { return CheckConnection(/*needs_new_probe=*/true); }
   Task<> WaitForDeparture() override;
 
-  // The response must omit this many bytes, which a probe has sent.
+  // The response must omit this many bytes, which the probes have sent.
   size_t probe_bytes() const { return probe_bytes_; }
 
  private:
+  // Without `needs_new_probe`, the result of an earlier probe is enough.
+  Task<bool> CheckConnection(bool needs_new_probe);
+
   Runtime& runtime_;
   Stream& stream_;
   const HalfClosePolicy policy_;
-  bool is_probed_ = false;
   size_t probe_bytes_ = 0;
 };
 

@@ -284,10 +284,12 @@ Task<Status> NodeCore::AdmitRequest(FlowKey key, TimePoint deadline,
 }
 
 Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller,
-                                       const pb::DropFence* drop_fence, RequestTrace* trace) {
+                                       const pb::DropFence* drop_fence, RequestTrace* trace,
+                                       bool clears_clone_ttls) {
   DEED_CO_ASSIGN_OR_RETURN(EncodedTransaction encoded, EncodeTransaction(transaction.mutations));
   encoded.caller = caller;
   encoded.trace = trace;
+  encoded.operation.set_clears_clone_ttls(clears_clone_ttls);
   if (!transaction.principal.empty()) {
     DEED_CO_RETURN_IF_ERROR(ValidateName("principal", transaction.principal, kMaxPrincipalBytes));
     encoded.operation.set_principal(std::move(transaction.principal));

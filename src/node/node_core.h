@@ -56,10 +56,10 @@ class NodeCore {
 
   // If `caller` is set, the operation is sent only while it waits (S92).
   // If it violates `drop_fence`, it is refused without a `mutation_index` (S101). `trace` may be
-  // null.
+  // null. With `clears_clone_ttls`, no Clone passes the TTL of its source on.
   Task<Result<Outcome>> Commit(Transaction transaction, Caller* caller = nullptr,
                                const pb::DropFence* drop_fence = nullptr,
-                               RequestTrace* trace = nullptr);
+                               RequestTrace* trace = nullptr, bool clears_clone_ttls = false);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   // The same, for a caller that certainly names the home. It searches no other namespace.

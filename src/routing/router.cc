@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/name_hash.h"
 #include "base/names.h"
 #include "catalog/queries.h"
 #include "format/shard_name.h"
@@ -12,7 +13,9 @@
 namespace deed {
 namespace {
 
-// S92. Call it after the last wait, during which this process may have been paused.
+constexpr size_t kCachedFenceCount = 1024;
+constexpr int kMaxCachedPositionCount = 4;
+
 Task<Status> AdmitSend(const PeerRequest& request) {
   return request.caller->AdmitSend(
       {std::string(GetNamespaceOfShard(request.message.namespace_name())),
@@ -68,18 +71,22 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
                           QuoteText(key.namespace_name));
     }
   }
-  if (request.caller != nullptr) {
-    DEED_CO_RETURN_IF_ERROR(co_await AdmitSend(request));
-  }
   request.message.set_used_credit_count(window->used_count());
   request.message.set_send_time_ms(runtime_.GetRawTime().time_since_epoch() / 1ms);
   request.message.set_route_term(route.term);
-  const TimePoint send_time = runtime_.GetTime();
+  TimePoint send_time = runtime_.GetTime();
   if (is_delayed && request.message.has_execute()) {
     request.message.set_offered_load(static_cast<float>(
         admission_.RecordArrival(std::string(GetNamespaceOfShard(key.namespace_name)), 0)));
   }
-  Result<pb::Reply> reply = co_await peers_.Call(route.address, request, deadline);
+  const auto send = [&] {
+    send_time = runtime_.GetTime();
+    return peers_.Call(route.address, request, deadline);
+  };
+  Result<pb::Reply> reply = co_await SendWhileCallerWaits(request, std::ref(send), deadline);
+  if (!reply.ok() && request.caller != nullptr && request.caller->has_refused_send()) {
+    co_return reply;  // It says nothing about the route.
+  }
   const TimePoint now = runtime_.GetTime();
   if (reply.ok() && reply->has_grant()) {
     const Duration transit = now - send_time - reply->service_time_us() * Duration(1us);
@@ -107,15 +114,42 @@ Task<Result<pb::Reply>> Router::ServeLocally(PeerRequest& request, Try serve, Ti
   if (!credit.IsGranted() && !co_await credit.WaitUntilGranted(deadline)) {
     co_return MakeBacklogReply(key);
   }
-  if (request.caller != nullptr) {
-    DEED_CO_RETURN_IF_ERROR(co_await AdmitSend(request));
-  }
   request.message.set_used_credit_count(window->used_count());
-  Result<pb::Reply> reply = co_await serve();
+  Result<pb::Reply> reply = co_await SendWhileCallerWaits(request, std::move(serve), deadline);
   if (reply.ok()) {
     window->RecordGrant(reply->grant());
   }
   co_return reply;
+}
+
+Task<Result<pb::Reply>> Router::SendWhileCallerWaits(PeerRequest& request, Try send,
+                                                     TimePoint deadline) {
+  if (request.caller == nullptr) {
+    return send();
+  }
+  return RepeatCallerChecks(request, std::move(send), deadline);
+}
+
+// The try keeps its credit, since the requests that would take it may wait for its locks.
+Task<Result<pb::Reply>> Router::RepeatCallerChecks(PeerRequest& request, Try send,
+                                                   TimePoint deadline) {
+  caller_fences_.resize(kCachedFenceCount);
+  pb::CallerFence& cached_fence =
+      caller_fences_[HashName(request.message.namespace_name()) % kCachedFenceCount];
+  pb::CallerFence& fence = *request.message.mutable_caller_fence() = cached_fence;
+  for (uint32_t check_count = 1;; ++check_count) {
+    DEED_CO_RETURN_IF_ERROR(co_await AdmitSend(request));  // The fence must precede this check.
+    DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await send());
+    if (const auto& positions = reply.caller_fence().positions();
+        !positions.empty() && positions.size() <= kMaxCachedPositionCount) {
+      *cached_fence.mutable_positions() = positions;
+    }
+    if (reply.code() != pb::Reply::CHECK_CALLER || runtime_.GetTime() >= deadline) {
+      co_return reply;
+    }
+    fence = reply.caller_fence();
+    fence.set_check_count(check_count);
+  }
 }
 
 LeaderPath Router::GetLeaderPath(const std::optional<Route>& route, const PeerRequest& request) {

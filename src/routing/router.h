@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "peer/admission_controller.h"
 #include "peer/peer_client.h"
@@ -37,10 +38,18 @@ class Router {
   LeaderPath GetLeaderPath(const std::optional<Route>& route, const PeerRequest& request);
 
  private:
+  // S92. Runs `send` after a check of the request's caller, and again whenever the leader asks for
+  // another check. Call it after the last wait, during which this process may have been paused.
+  Task<Result<pb::Reply>> SendWhileCallerWaits(PeerRequest& request, Try send, TimePoint deadline);
+  Task<Result<pb::Reply>> RepeatCallerChecks(PeerRequest& request, Try send, TimePoint deadline);
+
   Runtime& runtime_;
   LeaderDirectory& directory_;
   PeerClient& peers_;
   AdmissionController& admission_;
+  // The latest fence of each home shard, by a hash of its name. One of another shard only costs a
+  // round trip.
+  std::vector<pb::CallerFence> caller_fences_;
 };
 
 }  // namespace deed

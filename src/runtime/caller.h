@@ -21,8 +21,8 @@ class Caller {
  public:
   virtual ~Caller() = default;
 
-  // Returns false if the caller has left. The result is current even directly after a pause of this
-  // process, when WaitForDeparture has not resumed yet.
+  // Returns true only if the caller has waited at some time during this call, even directly after a
+  // pause of this process, when WaitForDeparture has not resumed yet.
   virtual Task<bool> IsWaiting() = 0;
 
   virtual Task<> WaitForDeparture() = 0;
@@ -33,12 +33,16 @@ class Caller {
 
   // Call it directly before each send of an operation. Fails if the caller has left.
   Task<Status> AdmitSend(SentOperation operation) {
-    if (!co_await IsWaiting()) {
+    has_refused_send_ = !co_await IsWaiting();
+    if (has_refused_send_) {
       co_return MakeDepartureError();
     }
     sent_operation_ = std::move(operation);
     co_return Status();
   }
+
+  // Returns true if the last AdmitSend has failed.
+  bool has_refused_send() const { return has_refused_send_; }
 
   // Returns the operation of the last send that was admitted since the previous call.
   std::optional<SentOperation> TakeSentOperation() {
@@ -47,6 +51,7 @@ class Caller {
 
  private:
   std::optional<SentOperation> sent_operation_;
+  bool has_refused_send_ = false;
 };
 
 }  // namespace deed

@@ -140,14 +140,17 @@ Task<Result<Outcome>> NodeService::Commit(Transaction transaction, RequestTrace*
 }
 
 Task<Result<Outcome>> NodeService::CommitForCaller(Transaction transaction, Caller* caller,
-                                                   UnresolvedPolicy policy, RequestTrace* trace) {
-  if (caller == nullptr) {
-    co_return co_await Commit(std::move(transaction), trace);
-  }
+                                                   UnresolvedPolicy policy, RequestTrace* trace,
+                                                   bool clears_clone_ttls) {
   DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
-  Result<Outcome> outcome = co_await Race(
-      runtime(), core_.Commit(std::move(transaction), caller, /*drop_fence=*/nullptr, trace),
-      FailAtDeparture(*caller));
+  const auto commit = [&](Caller* checked_caller) {
+    return core_.Commit(std::move(transaction), checked_caller, /*drop_fence=*/nullptr, trace,
+                        clears_clone_ttls);
+  };
+  if (caller == nullptr) {
+    co_return co_await commit(nullptr);
+  }
+  Result<Outcome> outcome = co_await Race(runtime(), commit(caller), FailAtDeparture(*caller));
   const std::optional<SentOperation> sent = caller->TakeSentOperation();
   // The abort of a reused id would refuse the other operation.
   if (!sent || outcome.code() == StatusCode::kOperationIdReused ||
@@ -161,7 +164,8 @@ Task<Result<Outcome>> NodeService::CommitForCaller(Transaction transaction, Call
   co_return outcome;
 }
 
-// A copy of the operation may still be in the network, or in a queue of the leader.
+// A copy of the operation may still be in the network, or in a queue of the leader. Its fence keeps
+// it from undoing a later write. The abort also keeps it from taking effect late, if it arrives.
 Task<> NodeService::AbortAbandonedOperation(OperationRequest request) {
   runtime().Count<"node.operations_abandoned">();
   std::ignore = co_await core_.AbortInHome(std::move(request));

@@ -85,9 +85,10 @@ class NodeService {
   Task<Result<Outcome>> Commit(Transaction transaction, RequestTrace* trace = nullptr);
   // S92. Sends the operation only while `caller` waits, and fails with kUnavailable when it leaves.
   // The operation is then aborted in the background, so a retry needs another id. `caller` may be
-  // null.
+  // null. For `clears_clone_ttls`, see NodeCore::Commit.
   Task<Result<Outcome>> CommitForCaller(Transaction transaction, Caller* caller,
-                                        UnresolvedPolicy policy, RequestTrace* trace = nullptr);
+                                        UnresolvedPolicy policy, RequestTrace* trace = nullptr,
+                                        bool clears_clone_ttls = false);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   Task<Result<Outcome>> AbortInHome(OperationRequest request);

@@ -141,8 +141,10 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
     }
     co_return co_await SampleClock(own_log_.GetSession(), std::move(shard), message, deadline);
   }
+  // After a CHECK_CALLER, the try has passed the queue already, and may hold locks.
   if (const std::optional<FlowKey> flow = ClassifyRequest(message);
-      flow && !admission_.TryStartAsLeader(*flow, GetLogFraction())) {
+      flow && message.caller_fence().check_count() == 0 &&
+      !admission_.TryStartAsLeader(*flow, GetLogFraction())) {
     const Status status = co_await admission_.WaitAsLeader(*flow, request.payload.size(), deadline);
     if (!status.ok()) {
       co_return MakeErrorReply(status);
@@ -189,10 +191,16 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
 
 Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& request,
                                   TimePoint deadline, RequiredProof& proof) {
-  Execution execution{{std::move(session), request.message},
-                      OutcomeSearch(request.message.execute())};
+  Execution execution{
+      {std::move(session), request.message}, OutcomeSearch(request.message.execute()), deadline};
   Preparation& preparation = execution.preparation;
   LogSession& log = *preparation.session;
+  if (request.message.has_caller_fence()) {
+    caller_fences_.ResumeHold(execution.fence.emplace(request.message.caller_fence()), preparation);
+    if (preparation.transaction != nullptr) {  // It had all its locks during the sender's check.
+      execution.fence.reset();
+    }
+  }
   // Every check is repeated after each suspension, and none lies between them and the append.
   Status status;
   while (status.ok()) {
@@ -289,6 +297,9 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
   }
   std::optional<pb::Receipt> receipt;
   if (preparation.transaction != nullptr) {  // Its references are in the intents.
+    if (execution.fence) {                   // S92
+      return caller_fences_.HoldTransaction(*execution.fence, preparation, execution.deadline);
+    }
     receipt = session.AppendOperation(preparation.transaction->Decide());
   } else if (operation.has_pin() && operation.pin() < session.min_epoch()) {
     return MakeStalePinReply(session.min_epoch());
@@ -304,6 +315,12 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
     if (execution.need != Preparation::Need::kNothing) {
       return std::nullopt;
     }
+    if (execution.fence) {  // S92
+      if (auto reply =
+              caller_fences_.CheckFence(*execution.fence, preparation, execution.deadline)) {
+        return reply;
+      }
+    }
     preparation.input.prior_index = home.FindNamespaceIndex();
     receipt = AppendOperation(preparation, request);
     if (!home.control().IsSoleShard()) {
@@ -314,6 +331,7 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
       execution.need = Preparation::Need::kBlocks;
       return std::nullopt;
     }
+    CallerFences::RecordOperation(preparation);
   }
   home.load().RecordOperation(request.message, execution.search.id(),
                               GetDivisibleLoad(request, execution.search.id()));
@@ -323,6 +341,9 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
   }
   pb::Reply reply = MakeReply(pb::Reply::OK);
   *reply.mutable_receipt() = *std::move(receipt);
+  if (execution.fence) {
+    *reply.mutable_caller_fence() = CallerFences::CreateFence(preparation);
+  }
   return reply;
 }
 

@@ -6,6 +6,7 @@
 #include "peer/admission_controller.h"
 #include "routing/claims/claim_witness.h"
 #include "routing/outcomes/outcome_finder.h"
+#include "routing/writes/caller_fences.h"
 #include "routing/writes/operation_preparation.h"
 #include "sharding/resharder.h"
 
@@ -48,6 +49,8 @@ class Executor {
   struct Execution {
     Preparation preparation;
     OutcomeSearch search;
+    TimePoint deadline;
+    std::optional<pb::CallerFence> fence = {};  // Unset if the operation needs no further check.
     Preparation::Need need = Preparation::Need::kNothing;
     bool is_appended = false;     // As a large record, whose receipt the search will find.
     uint64_t witnessed_term = 0;  // Of the home shard, at the last WitnessClaim.
@@ -77,6 +80,7 @@ class Executor {
   AdmissionController& admission_;
   const Resharder& resharder_;
   ClaimWitness& witness_;
+  CallerFences caller_fences_{runtime_};
 };
 
 }  // namespace deed
