@@ -74,7 +74,7 @@ spec:
             matchLabels: {app: deedstore}
       containers:
         - name: node
-          image: deedstore:0.5.0
+          image: deedstore:0.6.0
           args:
             - node
             - --config=/etc/deedstore/config/deed.toml

@@ -22,7 +22,7 @@ namespace deed {
 
 // The version of the stored objects, the peer messages and the rules of the protocol. A release
 // increments it if a process of the previous release must not run beside it (S105).
-inline constexpr uint16_t kFormatVersion = 4;
+inline constexpr uint16_t kFormatVersion = 5;
 inline constexpr size_t kTrailerBytes = 36;
 
 // Stored values: never renumber them.

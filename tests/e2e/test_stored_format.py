@@ -93,8 +93,8 @@ def check_receipts(node, expected):
         path = format_path(receipt["namespace"], "operations", receipt["operation_id"])
         receipt.pop("message", None)
         outcome = node.request("GET", path).json
-        for part in outcome.get("parts", []):
-            assert part.pop("sequence") > 0  # No release before 0.5 returned it.
+        for part, stored in zip(outcome.get("parts", []), receipt.get("parts", []), strict=True):
+            assert "sequence" in stored or part.pop("sequence") > 0  # It is new in 0.5.
         assert select_fields(outcome, receipt) == receipt
     headers = {"Idempotency-Key": expected["receipt"]["operation_id"]}
     retry = node.publish("db/größe", "first", {"a": b"first"}, headers)
@@ -134,6 +134,10 @@ def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, 
             assert select_fields(parts[key], part) == part
         check_receipts(node, expected)
         check_objects(node, expected["objects"])
+        if "properties" in expected:
+            properties = node.request("GET", format_path("table", "properties")).expect(200).json
+            assert select_fields(properties, expected["properties"]) == expected["properties"]
+            assert "renamed" not in list_namespaces(node)
         run_deed("fsck", "--verify-data", env=environment)
         if "view" in expected:
             check_and_erase_retained_parts(node, expected, environment)

@@ -38,6 +38,7 @@ NODE_ARGUMENTS = ("--server-id", "sample", *LISTEN_ARGUMENTS, *GATEWAY_ARGUMENTS
 BACKUP_URL = "s3://deed/sample-backup"
 CLUSTER_ARGUMENTS = ("--in-memory", "--zonal-logs")
 ZONAL_BUCKETS = [f"deed--az{number}--x-s3" for number in (1, 2, 3)]
+MAX_TTL_MS = 10 * 365 * 86_400_000
 UNDO_PERIOD_S = 365 * 86_400  # The maximum, so that the test of the archive can undo its drop.
 
 
@@ -48,6 +49,11 @@ def get_release():
 def has_format_3():
     """Format 3 added shards, views, unloading, zonal logs, backups and exports."""
     return get_release() not in ("0.1.0", "0.2.0")
+
+
+def has_format_4():
+    """Format 4 added properties, TTLs, transfers and catalog runs."""
+    return has_format_3() and get_release() not in ("0.3.0", "0.4.0")
 
 
 def get_sample_environment(cluster):
@@ -221,6 +227,21 @@ def write_parts(node):
     node.request("POST", snapshot_path, {"to_namespace": "backup"}).expect(200)
 
 
+def write_tables(node):
+    """Leaves properties, a TTL, a deleted table, and catalog runs that a rename has passed on."""
+    properties = {"attributes": {"schema": "1"}, "max_shards": 1, "shard_key_delimiter": "/"}
+    node.commit({"type": "set_properties", "namespace": "renamed"} | properties).expect(200)
+    node.publish("renamed", "key/data", {"a": b"renamed"}).expect(200)
+    flush_count = get_counter(node, "catalog.flushes")
+    put = {"type": "put", "namespace": "renamed", "empty": True, "ttl_ms": MAX_TTL_MS}
+    for index in range(320):
+        node.commit(put | {"name": f"key/{index}", "attributes": {"a": "x" * 15_000}}).expect(200)
+    wait_until(lambda: get_counter(node, "catalog.flushes") > flush_count)
+    rename = {"type": "rename_namespace", "namespace": "renamed", "to_namespace": "table"}
+    node.commit(rename).expect(200)
+    return node.request("GET", format_path("table", "properties")).expect(200).json
+
+
 def write_retained_parts(node):
     """Leaves one part that only a view retains, and one that only a drop retains."""
     for namespace in ("viewed", "dropped"):
@@ -297,6 +318,8 @@ def write_sample(environment, directory):
         write_parts(node)
         write_wide_parts(node)
         description["objects"] = write_objects(node)
+        if has_format_4():
+            description["properties"] = write_tables(node)
         if has_format_3():
             write_repeated_segments(node)
             description["copied_parts"] = write_copies(node, environment, directory)

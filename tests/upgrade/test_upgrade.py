@@ -1,4 +1,4 @@
-"""The upgrade of docs/operations.md, with real processes of releases 0.2.0 and 0.4.0."""
+"""The upgrade of docs/operations.md, with real processes of earlier releases."""
 
 import contextlib
 import json
