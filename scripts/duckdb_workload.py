@@ -160,9 +160,9 @@ def run_workload(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[s
         database.attach_pool("READ_ONLY")
         totals = {
             "verified_row_count": check_rows(database, records, arguments.row_count),
-            "part_count": database.run_sql("SELECT count(DISTINCT file_index) FROM db.events")[0][
-                0
-            ],
+            "part_count": database.run_sql(
+                "SELECT count(DISTINCT __deed_part_index) FROM db.events"
+            )[0][0],
             "store_requests": store["requests"],
             "deleted_object_count": store["deleted_object_count"],
         }

@@ -1,12 +1,51 @@
 #include "extensions/duckdb/column_bounds.h"
 
+#include <algorithm>
 #include <string_view>
 #include <type_traits>
 
 #include "duckdb/common/types/blob.hpp"
+#include "duckdb/planner/filter/conjunction_filter.hpp"
+#include "duckdb/planner/filter/constant_filter.hpp"
+#include "duckdb/planner/filter/in_filter.hpp"
+#include "duckdb/planner/filter/optional_filter.hpp"
 #include "extensions/duckdb/table_definition.h"
 
 namespace duckdb::deedstore {
+namespace {
+
+// The bounds omit NULL, so only the comparisons that reject NULL can exclude a part.
+bool MayMatchBounds(BaseStatistics& bounds, const TableFilter& filter) {
+  const auto may_match = [&](const auto& child) { return MayMatchBounds(bounds, *child); };
+  switch (filter.filter_type) {
+    case TableFilterType::CONJUNCTION_AND:
+      return std::ranges::all_of(filter.Cast<ConjunctionAndFilter>().child_filters, may_match);
+    case TableFilterType::CONJUNCTION_OR:
+      return std::ranges::any_of(filter.Cast<ConjunctionOrFilter>().child_filters, may_match);
+    case TableFilterType::OPTIONAL_FILTER:
+      return may_match(filter.Cast<OptionalFilter>().child_filter);
+    case TableFilterType::CONSTANT_COMPARISON: {
+      const auto& comparison = filter.Cast<ConstantFilter>();
+      if (comparison.comparison_type == ExpressionType::COMPARE_DISTINCT_FROM ||
+          comparison.constant.type() != bounds.GetType()) {
+        return true;
+      }
+      break;
+    }
+    case TableFilterType::IN_FILTER:
+      if (filter.Cast<InFilter>().values[0].type() != bounds.GetType()) {
+        return true;
+      }
+      break;
+    default:
+      return true;
+  }
+  const FilterPropagateResult result = filter.CheckStatistics(bounds);
+  return result != FilterPropagateResult::FILTER_ALWAYS_FALSE &&
+         result != FilterPropagateResult::FILTER_FALSE_OR_NULL;
+}
+
+}  // namespace
 
 template <typename T>
 void ColumnBounds::AddTypedValues(Vector& values, idx_t row_count) {
@@ -112,9 +151,7 @@ bool MayMatchFilter(const deed::Attributes& attributes, idx_t column_index, cons
     NumericStats::SetMin(statistics, Value(min->second).DefaultCastAs(type));
     NumericStats::SetMax(statistics, Value(max->second).DefaultCastAs(type));
   }
-  const FilterPropagateResult result = filter.CheckStatistics(statistics);
-  return result != FilterPropagateResult::FILTER_ALWAYS_FALSE &&
-         result != FilterPropagateResult::FILTER_FALSE_OR_NULL;
+  return MayMatchBounds(statistics, filter);
 }
 
 }  // namespace duckdb::deedstore

@@ -107,6 +107,7 @@ PhysicalOperator& PoolCatalog::PlanInsert(ClientContext& /*context*/,
   if (insert.on_conflict_info.action_type != OnConflictAction::THROW) {
     ThrowUnsupported("ON CONFLICT");
   }
+  insert.table.Cast<TableEntry>().definition()->CheckUsable();
   if (!insert.column_index_map.empty()) {
     input = planner.ResolveDefaultsProjection(insert, *input);
   }

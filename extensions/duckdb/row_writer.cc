@@ -8,8 +8,15 @@
 #include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "extensions/duckdb/column_bounds.h"
 #include "extensions/duckdb/part_file_system.h"
+#include "extensions/duckdb/stored_values.h"
 
 namespace duckdb::deedstore {
+namespace {
+
+// A row group ends with the chunk that reaches this size in memory, or DuckDB's number of rows.
+constexpr idx_t kTargetRowGroupBytes = idx_t{32} << 20;
+
+}  // namespace
 
 struct RowWriter::OpenPart {
   DataPart part;
@@ -17,31 +24,23 @@ struct RowWriter::OpenPart {
   std::vector<ColumnBounds> bounds;
   std::unique_ptr<deed::PartWriter> part_writer;
   std::unique_ptr<deed::FileWriter> file_writer;
+  unique_ptr<FunctionData> bind_data;
   unique_ptr<GlobalFunctionData> global_state;
-  unique_ptr<LocalFunctionData> local_state;
+  unique_ptr<ColumnDataCollection> row_group;  // The rows that are not written yet, or null.
 };
 
 RowWriter::RowWriter(ClientContext& context, Pool& pool, const TableDefinition& definition,
                      bool keeps_local_copies)
-    : thread_(context),
-      execution_(context, thread_, nullptr),
+    : context_(context),
       pool_(pool),
       definition_(definition),
       keeps_local_copies_(keeps_local_copies),
       parquet_(Catalog::GetSystemCatalog(context)
                    .GetEntry<CopyFunctionCatalogEntry>(context, DEFAULT_SCHEMA, "parquet")
                    .function) {
-  vector<string> names;
   for (const Column& column : definition.columns) {
-    names.push_back(column.stored_name);
     stored_types_.push_back(GetStoredType(column.type));
   }
-  // A Bloom filter hashes the bits of a number, so a search for 0.0 would skip the rows with -0.0.
-  CopyInfo info;
-  info.options["write_bloom_filter"] = {
-      Value::BOOLEAN(std::ranges::none_of(stored_types_, &LogicalType::IsFloating))};
-  CopyFunctionBindInput input(info);
-  bind_data_ = parquet_.copy_to_bind(context, input, names, stored_types_);
 }
 
 RowWriter::~RowWriter() = default;
@@ -51,8 +50,7 @@ void RowWriter::StartPart() {
   OpenPart& open = *open_part_;
   open.part.info.name = kDataPartPrefix + pool_.CreateUniqueName();
   if (keeps_local_copies_) {
-    open.part.local_copy =
-        std::make_shared<LocalCopy>(BufferManager::GetBufferManager(execution_.client));
+    open.part.local_copy = std::make_shared<LocalCopy>(BufferManager::GetBufferManager(context_));
   }
   for (const Column& column : definition_.columns) {
     if (open.bounds.size() < kMaxBoundedColumnCount) {
@@ -69,15 +67,37 @@ void RowWriter::StartPart() {
     }
     open.part.info.size += bytes.size();
   };
+  CopyInfo info;
+  info.options["write_bloom_filter"] = {Value::BOOLEAN(false)};  // The reader gets no filters.
+  if (!uses_dictionaries_) {
+    info.options["dictionary_size_limit"] = {Value::BIGINT(0)};
+  }
+  vector<string> names;
+  for (const Column& column : definition_.columns) {
+    names.push_back(column.stored_name);
+  }
+  CopyFunctionBindInput input(info);
+  open.bind_data = parquet_.copy_to_bind(context_, input, names, stored_types_);
   RedirectNewFile(append_bytes, [&](const std::string& path) {
-    open.global_state = parquet_.copy_to_initialize_global(execution_.client, *bind_data_, path);
+    open.global_state = parquet_.copy_to_initialize_global(context_, *open.bind_data, path);
   });
-  open.local_state = parquet_.copy_to_initialize_local(execution_, *bind_data_);
 }
 
 void RowWriter::AppendRows(DataChunk& rows) {
   if (rows.size() == 0) {
     return;
+  }
+  bool permits_dictionaries = true;
+  for (idx_t index = 0; index < rows.ColumnCount(); ++index) {
+    const Column& column = definition_.columns[index];
+    if (!column.is_nullable && VectorOperations::HasNull(rows.data[index], rows.size())) {
+      throw ConstraintException("NOT NULL constraint failed: %s.%s", definition_.name, column.name);
+    }
+    permits_dictionaries &= CheckStoredValues(column, rows.data[index], rows.size());
+  }
+  // The Parquet writer has this option only for a whole file.
+  if (!permits_dictionaries && std::exchange(uses_dictionaries_, false) && open_part_) {
+    FinishPart();
   }
   if (!open_part_) {
     StartPart();
@@ -87,11 +107,7 @@ void RowWriter::AppendRows(DataChunk& rows) {
   stored_rows.InitializeEmpty(stored_types_);
   stored_rows.SetCardinality(rows);
   for (idx_t index = 0; index < rows.ColumnCount(); ++index) {
-    const Column& column = definition_.columns[index];
     Vector& values = rows.data[index];
-    if (!column.is_nullable && VectorOperations::HasNull(values, rows.size())) {
-      throw ConstraintException("NOT NULL constraint failed: %s.%s", definition_.name, column.name);
-    }
     if (index < open.bounds.size()) {
       open.bounds[index].AddValues(values, rows.size());
     }
@@ -102,18 +118,33 @@ void RowWriter::AppendRows(DataChunk& rows) {
       VectorOperations::DefaultCast(values, stored_rows.data[index], rows.size());
     }
   }
-  parquet_.copy_to_sink(execution_, *bind_data_, *open.global_state, *open.local_state,
-                        stored_rows);
+  if (!open.row_group) {
+    open.row_group = make_uniq<ColumnDataCollection>(context_, stored_types_);
+  }
+  open.row_group->Append(stored_rows);
   open.row_count += rows.size();
+  if (open.row_group->Count() >= DEFAULT_ROW_GROUP_SIZE ||
+      open.row_group->SizeInBytes() >= kTargetRowGroupBytes) {
+    WriteRowGroup();
+  }
   if (open.part.info.size >= kTargetPartBytes) {
     FinishPart();
   }
 }
 
+void RowWriter::WriteRowGroup() {
+  OpenPart& open = *open_part_;
+  const auto batch = parquet_.prepare_batch(context_, *open.bind_data, *open.global_state,
+                                            std::move(open.row_group));
+  parquet_.flush_batch(context_, *open.bind_data, *open.global_state, *batch);
+}
+
 void RowWriter::FinishPart() {
+  if (open_part_->row_group) {
+    WriteRowGroup();
+  }
   const std::unique_ptr<OpenPart> open = std::move(open_part_);
-  parquet_.copy_to_combine(execution_, *bind_data_, *open->global_state, *open->local_state);
-  parquet_.copy_to_finalize(execution_.client, *bind_data_, *open->global_state);
+  parquet_.copy_to_finalize(context_, *open->bind_data, *open->global_state);
   open->part.upload = GetValueOrThrow(open->part_writer->Finish());
   deed::Attributes& attributes = open->part.info.attributes.emplace();
   attributes[kRowCountAttribute] = std::to_string(open->row_count);

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "duckdb/function/copy_function.hpp"
-#include "duckdb/parallel/thread_context.hpp"
 #include "extensions/duckdb/data_part.h"
 #include "extensions/duckdb/table_scan.h"
 
@@ -20,7 +19,8 @@ class RowWriter {
             bool keeps_local_copies);
   ~RowWriter();
 
-  // `rows` has all columns of the table. Throws ConstraintException for a forbidden NULL.
+  // `rows` has all columns of the table. Throws for a forbidden NULL, and for a value that cannot
+  // be stored exactly.
   void AppendRows(DataChunk& rows);
   DataParts FinishParts();
 
@@ -28,16 +28,16 @@ class RowWriter {
   struct OpenPart;
 
   void StartPart();
+  void WriteRowGroup();
   void FinishPart();
 
-  ThreadContext thread_;
-  ExecutionContext execution_;
+  ClientContext& context_;
   Pool& pool_;
   const TableDefinition& definition_;
   bool keeps_local_copies_;
   const CopyFunction& parquet_;
   vector<LogicalType> stored_types_;
-  unique_ptr<FunctionData> bind_data_;
+  bool uses_dictionaries_ = true;  // See CheckStoredValues.
   std::unique_ptr<OpenPart> open_part_;
   DataParts finished_parts_;
 };

@@ -12,18 +12,27 @@ namespace duckdb::deedstore {
 
 SchemaEntry::Entry SchemaEntry::CreateTable(CatalogTransaction transaction,
                                             BoundCreateTableInfo& info) {
-  auto& current = SqlTransaction::GetCurrent(transaction.GetContext(), catalog);
-  auto definition =
-      TableDefinition::Create(info.Base(), catalog.Cast<PoolCatalog>().pool().CreateUniqueName());
+  ClientContext& context = transaction.GetContext();
+  return PublishTable(context, DefineTable(context, info.Base()), info.Base().on_conflict);
+}
+
+TableDefinition SchemaEntry::DefineTable(ClientContext& context, const CreateTableInfo& info) {
+  return TableDefinition::Create(context, info,
+                                 catalog.Cast<PoolCatalog>().pool().CreateUniqueName());
+}
+
+TableEntry* SchemaEntry::PublishTable(ClientContext& context, TableDefinition definition,
+                                      OnCreateConflict on_conflict) {
+  auto& current = SqlTransaction::GetCurrent(context, catalog);
   if (const TableEntry* existing = current.FindTable(definition.name)) {
-    if (info.Base().on_conflict == OnCreateConflict::IGNORE_ON_CONFLICT) {
+    if (on_conflict == OnCreateConflict::IGNORE_ON_CONFLICT) {
       return nullptr;
     }
-    if (info.Base().on_conflict == OnCreateConflict::REPLACE_ON_CONFLICT) {
+    if (on_conflict == OnCreateConflict::REPLACE_ON_CONFLICT) {
       current.DropTable(*existing);
     }
   }
-  return current.CreateTable(std::move(definition));
+  return &current.CreateTable(std::move(definition));
 }
 
 SchemaEntry::Entry SchemaEntry::LookupEntry(CatalogTransaction transaction,

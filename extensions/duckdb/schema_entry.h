@@ -8,6 +8,8 @@
 
 namespace duckdb::deedstore {
 
+class TableEntry;
+
 class SchemaEntry : public SchemaCatalogEntry {
  public:
   using Entry = optional_ptr<CatalogEntry>;
@@ -15,6 +17,10 @@ class SchemaEntry : public SchemaCatalogEntry {
   using SchemaCatalogEntry::SchemaCatalogEntry;
 
   Entry CreateTable(CatalogTransaction transaction, BoundCreateTableInfo& info) override;
+  // The two steps of CreateTable. The second returns null if it keeps an existing table.
+  TableDefinition DefineTable(ClientContext& context, const CreateTableInfo& info);
+  TableEntry* PublishTable(ClientContext& context, TableDefinition definition,
+                           OnCreateConflict on_conflict);
   Entry LookupEntry(CatalogTransaction transaction, const EntryLookupInfo& lookup) override;
   void Scan(ClientContext& context, CatalogType type, const Visitor& visit) override;
   // Entries exist only within a transaction.

@@ -9,6 +9,9 @@
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/execution/expression_executor.hpp"
 #include "duckdb/parser/constraints/not_null_constraint.hpp"
+#include "duckdb/parser/expression/cast_expression.hpp"
+#include "duckdb/parser/expression/constant_expression.hpp"
+#include "duckdb/parser/parsed_expression_iterator.hpp"
 #include "duckdb/parser/parser.hpp"
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/expression_binder/constant_binder.hpp"
@@ -41,18 +44,65 @@ bool IsUnsupported(const LogicalType& type) {
   return !type.IsNumeric() && !IsStoredAsText(type) && std::ranges::count(kIds, type.id()) == 0;
 }
 
-Column ConvertColumn(const ColumnDefinition& source) {
+unique_ptr<ParsedExpression> ParseExpression(const std::string& sql) {
+  return std::move(Parser::ParseExpressionList(sql)[0]);
+}
+
+bool HasExactText(const ParsedExpression& expression) {
+  try {
+    return ParseExpression(expression.ToString())->Equals(expression);
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
+bool HasExactText(ClientContext& context, const LogicalType& type) {
+  try {
+    return TransformStringToLogicalType(type.ToString(), context) == type;
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
+// The text of a constant may be a literal of another type: the DOUBLE 1e-1 prints as 0.1.
+void CastInexactConstants(unique_ptr<ParsedExpression>& expression) {
+  if (expression->GetExpressionClass() != ExpressionClass::CONSTANT) {
+    ParsedExpressionIterator::EnumerateChildren(*expression, CastInexactConstants);
+    return;
+  }
+  const Value& value = expression->Cast<ConstantExpression>().value;
+  if (!value.type().IsNumeric() || HasExactText(*expression)) {
+    return;
+  }
+  auto cast = make_uniq<CastExpression>(value.type(),
+                                        make_uniq<ConstantExpression>(Value(value.ToString())));
+  cast->SetAlias(expression->GetAlias());
+  expression = std::move(cast);
+}
+
+std::string FormatDefault(const ColumnDefinition& column) {
+  auto expression = column.DefaultValue().Copy();
+  CastInexactConstants(expression);
+  if (!HasExactText(*expression)) {
+    ThrowUnsupported(StringUtil::Format("the default of column \"%s\" (%s)", column.Name(),
+                                        expression->ToString()));
+  }
+  return expression->ToString();
+}
+
+Column ConvertColumn(ClientContext& context, const ColumnDefinition& source) {
   if (source.Generated()) {
     ThrowUnsupported("generated columns");
   }
-  if (TypeVisitor::Contains(source.Type(), IsUnsupported)) {
+  if (TypeVisitor::Contains(source.Type(), IsUnsupported) ||
+      !HasExactText(context, source.Type())) {
     ThrowUnsupported(StringUtil::Format("the type or collation of column \"%s\" (%s)",
                                         source.Name(), source.Type().ToString()));
   }
   Column column{.name = source.Name(), .stored_name = source.Name(), .type = source.Type()};
   column.initial_value = Value(column.type);
   if (source.HasDefaultValue()) {
-    column.default_sql = source.DefaultValue().ToString();
+    column.default_sql = FormatDefault(source);
   }
   return column;
 }
@@ -82,10 +132,11 @@ Value EvaluateInitialValue(ClientContext& context, const ColumnDefinition& colum
 
 }  // namespace
 
-TableDefinition TableDefinition::Create(const CreateTableInfo& info, std::string table_id) {
+TableDefinition TableDefinition::Create(ClientContext& context, const CreateTableInfo& info,
+                                        std::string table_id) {
   TableDefinition definition{.id = std::move(table_id), .name = info.table};
   for (const auto& column : info.columns.Logical()) {
-    definition.columns.push_back(ConvertColumn(column));
+    definition.columns.push_back(ConvertColumn(context, column));
   }
   for (const auto& constraint : info.constraints) {
     if (constraint->type != ConstraintType::NOT_NULL) {
@@ -106,21 +157,37 @@ TableDefinition TableDefinition::Decode(ClientContext& context, const std::strin
   for (const auto& entry : document.at("columns")) {
     Column column{.name = entry.at("name"),
                   .stored_name = entry.at("stored_name"),
-                  .type = TransformStringToLogicalType(entry.at("type"), context),
+                  .type = LogicalType::SQLNULL,
                   .is_nullable = entry.at("is_nullable")};
-    if (entry.contains("default")) {
-      column.default_sql = entry["default"].get<std::string>();
+    try {
+      const LogicalType type = TransformStringToLogicalType(entry.at("type"), context);
+      if (entry.contains("default")) {
+        std::ignore = ParseExpression(entry["default"]);
+        column.default_sql = entry["default"].get<std::string>();
+      }
+      const Value initial_value = entry.contains("initial_value")
+                                      ? Value(entry["initial_value"].get<std::string>())
+                                      : Value();
+      column.initial_value = initial_value.DefaultCastAs(type);
+      column.type = type;
+    } catch (const Exception& exception) {
+      definition.decoding_error =
+          "column \"" + column.name + "\": " + ErrorData(exception).RawMessage();
     }
-    if (entry.contains("initial_value")) {
-      column.initial_value = Value(entry["initial_value"].get<std::string>());
-    }
-    column.initial_value = column.initial_value.DefaultCastAs(column.type);
     definition.columns.push_back(std::move(column));
   }
   return definition;
 }
 
+void TableDefinition::CheckUsable() const {
+  if (!decoding_error.empty()) {
+    throw IOException("Table \"%s\" has an invalid definition, and can only be dropped: %s", name,
+                      decoding_error);
+  }
+}
+
 std::string TableDefinition::Encode() const {
+  CheckUsable();
   nlohmann::json document = {{"format", kDefinitionFormat}, {"id", id}, {"name", name}};
   for (const Column& column : columns) {
     nlohmann::json entry = {{"name", column.name},
@@ -143,7 +210,7 @@ unique_ptr<CreateTableInfo> TableDefinition::CreateCatalogInfo(SchemaCatalogEntr
   for (const Column& column : columns) {
     ColumnDefinition converted(column.name, column.type);
     if (column.default_sql) {
-      converted.SetDefaultValue(std::move(Parser::ParseExpressionList(*column.default_sql)[0]));
+      converted.SetDefaultValue(ParseExpression(*column.default_sql));
     }
     if (!column.is_nullable) {
       const LogicalIndex index(info->columns.LogicalColumnCount());
@@ -171,7 +238,7 @@ void TableDefinition::AddColumn(ClientContext& context, const AddColumnInfo& inf
     throw CatalogException("Table \"%s\" already has a column \"%s\"", name, source.Name());
   }
   Binder::CreateBinder(context)->BindLogicalType(source.TypeMutable());
-  Column column = ConvertColumn(source);
+  Column column = ConvertColumn(context, source);
   while (FindColumn(columns, &Column::stored_name, column.stored_name) != nullptr) {
     column.stored_name += '_';
   }

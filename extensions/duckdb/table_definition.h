@@ -23,9 +23,12 @@ struct Column {
 // Columns are only ever appended, so an index identifies a column in all parts of the table.
 struct TableDefinition {
   // Throws NotImplementedException for a constraint or a type that the extension cannot keep.
-  static TableDefinition Create(const CreateTableInfo& info, std::string table_id);
+  static TableDefinition Create(ClientContext& context, const CreateTableInfo& info,
+                                std::string table_id);
   static TableDefinition Decode(ClientContext& context, const std::string& text);
 
+  // Throws if the definition has a `decoding_error`.
+  void CheckUsable() const;
   std::string Encode() const;
   unique_ptr<CreateTableInfo> CreateCatalogInfo(SchemaCatalogEntry& schema) const;
   vector<LogicalType> GetTypes() const;
@@ -36,6 +39,9 @@ struct TableDefinition {
   std::string id;  // Distinguishes the tables that have had one name.
   std::string name;
   std::vector<Column> columns = {};
+  // Not empty if the stored text of a column is invalid. The table can then only be listed and
+  // dropped, and that column has the type NULL.
+  std::string decoding_error = {};
 };
 
 // Returns `type` with VARCHAR in place of each type that DuckDB's Parquet writer would round.

@@ -87,7 +87,8 @@ MergeResult MergeTable(ClientContext& context, Pool& pool, const std::string& na
   }
   // The definition is read after the listing, so it has every column of the listed parts.
   const auto table = pool.ReadTables(context, {namespace_name})[0];
-  if (!table || !HasIdentityPart(*listing, table->definition)) {
+  if (!table || !table->definition.decoding_error.empty() ||
+      !HasIdentityPart(*listing, table->definition)) {
     return {.is_finished = true};
   }
 

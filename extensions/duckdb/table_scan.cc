@@ -8,10 +8,12 @@
 
 #include "duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp"
 #include "duckdb/common/multi_file/multi_file_function.hpp"
+#include "duckdb/parallel/pipeline.hpp"
 #include "duckdb/parallel/thread_context.hpp"
 #include "duckdb/parser/tableref/table_function_ref.hpp"
 #include "extensions/duckdb/column_bounds.h"
 #include "extensions/duckdb/part_file_system.h"
+#include "extensions/duckdb/scan_output.h"
 
 namespace duckdb::deedstore {
 namespace {
@@ -111,7 +113,8 @@ class PartFileReader : public MultiFileReader {
                     const vector<MultiFileColumnDefinition>& columns,
                     const vector<ColumnIndex>& column_ids, ClientContext& context,
                     optional_ptr<MultiFileReaderGlobalState> state) override {
-    // This is the value of the column file_index, which must not depend on the filters.
+    // This is the value of the virtual column of the part's index, which must not depend on the
+    // filters.
     data.reader->file_list_idx = GetPartFile(data.reader->file).index_in_table;
     MultiFileReader::FinalizeBind(data, file_options, options, columns, column_ids, context, state);
   }
@@ -136,13 +139,51 @@ unique_ptr<GlobalTableFunctionState> StartScan(ClientContext& context,
                                                TableFunctionInitInput& input) {
   // The Parquet scan calls DynamicFilterPushdown only if it has a filter set, which it only reads.
   static TableFilterSet empty_filter_set;
-  TableFunctionInitInput input_with_filters = input;
-  if (!input.filters) {
-    input_with_filters.filters = &empty_filter_set;
-  }
-  auto state = GetParquetScan(context).init_global(context, input_with_filters);
-  state->Cast<MultiFileGlobalState>().filters = input.filters;
+  TableFunctionInitInput parquet_input(input.bind_data, input.column_ids, {},
+                                       input.filters ? input.filters.get() : &empty_filter_set,
+                                       nullptr, input.op);
+  auto state = GetParquetScan(context).init_global(context, parquet_input);
+  // The filters have selected the parts. ScanOutput applies them to the rows.
+  state->Cast<MultiFileGlobalState>().filters = nullptr;
   return state;
+}
+
+struct ScanThreadState : LocalTableFunctionState {
+  TableFunction parquet_scan;
+  unique_ptr<LocalTableFunctionState> parquet_state;  // Null if no row group was left.
+  std::optional<ScanOutput> output;
+};
+
+unique_ptr<LocalTableFunctionState> StartScanThread(ExecutionContext& context,
+                                                    TableFunctionInitInput& input,
+                                                    GlobalTableFunctionState* global_state) {
+  const auto& bind_data = input.bind_data->Cast<MultiFileBindData>();
+  vector<LogicalType> types;
+  for (const column_t column : input.column_ids) {
+    types.push_back(IsVirtualColumn(column) ? bind_data.virtual_columns.at(column).type
+                                            : bind_data.types[column]);
+  }
+  // Such a sink restores the order of the row groups, and is no GROUP BY.
+  const bool needs_batch_index =
+      context.pipeline && context.pipeline->GetSink()->RequiredPartitionInfo().AnyRequired();
+  auto state = make_uniq<ScanThreadState>();
+  state->parquet_scan = GetParquetScan(context.client);
+  state->parquet_state = state->parquet_scan.init_local(context, input, global_state);
+  state->output.emplace(context.client, types, input.filters, !needs_batch_index);
+  return state;
+}
+
+void ReadScanChunk(ClientContext& context, TableFunctionInput& input, DataChunk& output) {
+  auto& state = input.local_state->Cast<ScanThreadState>();
+  TableFunctionInput parquet_input(input.bind_data, state.parquet_state, input.global_state);
+  state.output->ReadChunk(
+      [&](DataChunk& rows) { state.parquet_scan.function(context, parquet_input, rows); }, output);
+}
+
+OperatorPartitionData GetBatchIndex(ClientContext& /*context*/,
+                                    TableFunctionGetPartitionInput& input) {
+  const auto& state = input.local_state->Cast<ScanThreadState>();
+  return OperatorPartitionData(state.parquet_state->Cast<MultiFileLocalState>().batch_index);
 }
 
 unique_ptr<NodeStatistics> CountRows(ClientContext& /*context*/, const FunctionData* bind_data) {
@@ -162,13 +203,15 @@ vector<column_t> GetRowIdColumnIds() {
 
 virtual_column_map_t GetScanVirtualColumns() {
   const vector<column_t> ids = GetRowIdColumnIds();
-  return {{ids[0], TableColumn("file_index", LogicalType::UBIGINT)},
-          {ids[1], TableColumn("file_row_number", LogicalType::BIGINT)},
+  // The binder prefers these names to an alias and to a column of an outer query.
+  return {{ids[0], TableColumn("__deed_part_index", LogicalType::UBIGINT)},
+          {ids[1], TableColumn("__deed_row_index", LogicalType::BIGINT)},
           {COLUMN_IDENTIFIER_EMPTY, TableColumn("", LogicalType::BOOLEAN)}};
 }
 
 TableFunction BindTableScan(ClientContext& context, ScanSource source,
                             unique_ptr<FunctionData>& bind_data) {
+  source.definition->CheckUsable();
   TableFunction scan = GetParquetScan(context);
   scan.name = "deed_scan";
   scan.function_info = make_shared_ptr<ScanInfo>(std::move(source));
@@ -176,6 +219,9 @@ TableFunction BindTableScan(ClientContext& context, ScanSource source,
     return make_uniq<PartFileReader>(function.function_info);
   };
   scan.init_global = StartScan;
+  scan.init_local = StartScanThread;
+  scan.function = ReadScanChunk;
+  scan.get_partition_data = GetBatchIndex;
   scan.cardinality = CountRows;
   scan.get_bind_info = [](const optional_ptr<FunctionData> data) {
     return BindInfo(*GetScanInfo(*data).source().table_entry.get_mutable());
@@ -188,10 +234,14 @@ TableFunction BindTableScan(ClientContext& context, ScanSource source,
   scan.get_partition_stats = nullptr;
   scan.pushdown_complex_filter = nullptr;
   scan.statistics = nullptr;
+  scan.get_partition_info = nullptr;
+  scan.filter_prune = false;          // ScanOutput needs the filtered columns.
+  scan.late_materialization = false;  // Its second scan would read all rows again.
 
   vector<Value> arguments = {Value("")};
-  // The bounds in a Parquet footer omit NaN, which DuckDB sorts above all numbers.
-  named_parameter_map_t options = {{"can_have_nan", Value::BOOLEAN(true)}};
+  // By default, the session's settings of these names would change the values.
+  named_parameter_map_t options = {{"binary_as_string", Value::BOOLEAN(false)},
+                                   {"variant_legacy_encoding", Value::BOOLEAN(false)}};
   vector<LogicalType> types;
   vector<string> names;
   const TableFunctionRef reference;
@@ -216,9 +266,6 @@ void ReadAllRows(ClientContext& context, const ScanSource& source,
   DataChunk rows;
   rows.Initialize(context, source.definition->GetTypes());
   while (true) {
-    if (context.interrupted) {
-      throw InterruptException();
-    }
     rows.Reset();
     scan.function(context, input, rows);
     if (rows.size() == 0) {

@@ -6,13 +6,14 @@
 
 #include "duckdb/execution/expression_executor.hpp"
 #include "extensions/duckdb/deleted_rows.h"
+#include "extensions/duckdb/pool_catalog.h"
 #include "extensions/duckdb/row_writer.h"
 
 namespace duckdb::deedstore {
 namespace {
 
 struct StatementState : GlobalSinkState {
-  TableEntry* table = nullptr;
+  std::shared_ptr<const TableDefinition> definition;
   std::mutex mutex;
   std::unique_ptr<DeletedRows> deleted_rows;
   DataParts added_parts;
@@ -41,14 +42,12 @@ class WriteOperator : public PhysicalOperator {
 
   unique_ptr<GlobalSinkState> GetGlobalSinkState(ClientContext& context) const override {
     auto state = make_uniq<StatementState>();
-    state->table = plan_.table;
-    if (plan_.new_table) {
-      SchemaCatalogEntry& schema = plan_.new_table->schema;
-      auto entry = schema.CreateTable(schema.GetCatalogTransaction(context), *plan_.new_table);
-      state->table = &entry->Cast<TableEntry>();
-    }
+    state->definition =
+        plan_.new_table ? std::make_shared<const TableDefinition>(
+                              GetCatalog().schema().DefineTable(context, plan_.new_table->Base()))
+                        : plan_.table->definition();
     if (!plan_.row_id_indexes.empty()) {
-      state->deleted_rows = std::make_unique<DeletedRows>(*state->table);
+      state->deleted_rows = std::make_unique<DeletedRows>(*plan_.table);
     }
     return state;
   }
@@ -58,12 +57,12 @@ class WriteOperator : public PhysicalOperator {
     if (plan_.new_values.empty()) {
       return state;
     }
-    const TableEntry& table = *sink_state->Cast<StatementState>().table;
+    const TableDefinition& definition = *sink_state->Cast<StatementState>().definition;
     for (const auto& value : plan_.new_values) {
       state->executor.AddExpression(*value);
     }
-    state->new_rows.Initialize(context.client, table.GetTypes());
-    state->writer = std::make_unique<RowWriter>(context.client, table.pool(), *table.definition(),
+    state->new_rows.Initialize(context.client, definition.GetTypes());
+    state->writer = std::make_unique<RowWriter>(context.client, GetCatalog().pool(), definition,
                                                 !context.client.transaction.IsAutoCommit());
     return state;
   }
@@ -105,8 +104,14 @@ class WriteOperator : public PhysicalOperator {
     if (statement.deleted_rows) {
       statement.deleted_rows->RewriteAffectedParts(context);
     }
-    statement.table->transaction().ReplaceParts(*statement.table, {},
-                                                std::exchange(statement.added_parts, {}));
+    // The input may read the table that the new one replaces, so that is dropped only now.
+    const TableEntry* table =
+        plan_.new_table ? GetCatalog().schema().PublishTable(context, *statement.definition,
+                                                             plan_.new_table->Base().on_conflict)
+                        : plan_.table;
+    if (table != nullptr) {
+      table->transaction().ReplaceParts(*table, {}, std::exchange(statement.added_parts, {}));
+    }
     return SinkFinalizeType::READY;
   }
 
@@ -119,6 +124,11 @@ class WriteOperator : public PhysicalOperator {
   }
 
  private:
+  PoolCatalog& GetCatalog() const {
+    return (plan_.new_table ? plan_.new_table->schema.catalog : plan_.table->catalog)
+        .Cast<PoolCatalog>();
+  }
+
   WritePlan plan_;
 };
 

@@ -11,7 +11,7 @@ from documents import find_code_block, replace_placeholders
 from duckdb_process import DUCKDB_BINARY_DIRECTORY, EXTENSION_PATH, SqlError
 from harness import REPOSITORY_ROOT, create_environment, wait_until
 
-PART_COUNT_QUERY = "SELECT count(DISTINCT file_index) FROM t"
+PART_COUNT_QUERY = "SELECT count(DISTINCT __deed_part_index) FROM t"
 
 
 def test_transaction_reads_one_revision_and_commits_two_tables_at_once(attach):
