@@ -213,6 +213,11 @@ paths:
     put:
       operationId: uploadFile
       summary: Adds or replaces a file of an open upload.
+      parameters:
+      - name: put_number
+        in: query
+        description: Must exceed those of the file's earlier PUTs. The default exceeds all earlier ones.
+        schema: {type: integer, format: int64, minimum: 0, maximum: 4503599627370496}
       requestBody:
         required: true
         content:
@@ -223,7 +228,7 @@ paths:
           description: Success.
           content:
             application/json:
-              schema: {$ref: '#/components/schemas/FileInfo'}
+              schema: {$ref: '#/components/schemas/UploadedFile'}
         default: {$ref: '#/components/responses/Error'}
   /v1/namespaces/{namespace}/uploads/{upload_id}:
     parameters:
@@ -233,6 +238,11 @@ paths:
     post:
       operationId: finishUpload
       summary: Finishes an open upload.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/FinishUploadRequest'}
       responses:
         '200':
           description: Success.
@@ -925,6 +935,21 @@ components:
       required: [upload_id]
       properties:
         upload_id: {type: string}
+    UploadedFile:
+      type: object
+      required: [path, size, put_number]
+      properties:
+        path: {type: string}
+        size: {type: integer, format: int64}
+        put_number: {type: integer, format: int64}
+    FinishUploadRequest:
+      type: object
+      required: [put_numbers]
+      properties:
+        put_numbers:
+          description: That of the last PUT of each file.
+          type: array
+          items: {type: integer, format: int64}
     View:
       type: object
       required: [view_id, namespace, revision, lease_ms, renewal_time_ms, opening_time_ms]

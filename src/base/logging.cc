@@ -15,6 +15,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/standard_descriptors.h"
+
 namespace deed {
 namespace {
 
@@ -58,7 +60,8 @@ class NonBlockingErrorSink final : public spdlog::sinks::base_sink<std::mutex> {
   // Returns true if no text remains. A writable pipe accepts PIPE_BUF bytes without blocking.
   bool WriteUnsentText() {
     pollfd output{.fd = STDERR_FILENO, .events = POLLOUT};
-    while (!unsent_text_.empty() && poll(&output, 1, 0) == 1 && output.revents == POLLOUT) {
+    while (!unsent_text_.empty() && IsStandardErrorOpen() && poll(&output, 1, 0) == 1 &&
+           output.revents == POLLOUT) {
       const ssize_t size =
           write(output.fd, unsent_text_.data(), std::min<size_t>(unsent_text_.size(), PIPE_BUF));
       if (size <= 0) {

@@ -28,6 +28,14 @@ Result<Outcome> RequestOutcome(Node& node, Result<Outcome> (Node::*method)(Opera
   return (node.*method)({ConvertString(home_namespace), id, ConvertDuration(timeout_ms)});
 }
 
+// Calls `function` unless the writer has had an error, and returns its first error.
+DeedError* CallWriter(DeedPartWriter& writer, const auto& function) {
+  if (writer.first_error->ok()) {
+    *writer.first_error = function();
+  }
+  return ReturnStatus(*writer.first_error);
+}
+
 }  // namespace
 
 // With C linkage, these define the global functions of deed/c_api.h.
@@ -55,19 +63,23 @@ DeedError* deed_create_part_writer(DeedNode* node, uint64_t timeout_ms, DeedPart
 
 DeedError* deed_begin_file(DeedPartWriter* writer, const char* path) {
   DEED_RETURN_IF_NULL(writer);
-  return ReturnStatus(writer->writer->BeginFile(ConvertString(path)));
+  return CallWriter(*writer, [&] { return writer->writer->BeginFile(ConvertString(path)); });
 }
 
 DeedError* deed_append(DeedPartWriter* writer, const void* bytes, size_t size) {
   DEED_RETURN_IF_NULL(writer);
-  DEED_RETURN_IF_NULL_ARRAY(bytes, size);
-  return ReturnStatus(writer->writer->Append({static_cast<const char*>(bytes), size}));
+  return CallWriter(*writer, [&] {
+    return bytes == nullptr && size > 0
+               ? Status(StatusCode::kInvalidArgument, "bytes must not be null")
+               : writer->writer->Append({static_cast<const char*>(bytes), size});
+  });
 }
 
 DeedError* deed_finish_part(DeedPartWriter* writer, DeedUpload** upload) {
   DEED_RETURN_IF_NULL(writer);
   DEED_RETURN_IF_NULL(upload);
-  return ReturnResult(writer->writer->Finish(), upload);
+  return writer->first_error->ok() ? ReturnResult(writer->writer->Finish(), upload)
+                                   : ReturnStatus(*writer->first_error);
 }
 
 DeedError* deed_create_operation_id(DeedNode* node, const DeedMutation* mutations,

@@ -17,6 +17,7 @@ struct DeedNode {
 
 struct DeedPartWriter {
   deed::PartWriter* writer;
+  deed::Status* first_error;  // `writer` does not know of a call with invalid arguments.
 };
 
 struct DeedUpload {

@@ -51,8 +51,8 @@ DeedNode CreateOutput(const std::unique_ptr<Node>& node, OutputOwner& /*owner*/)
   return {node.get()};
 }
 
-DeedPartWriter CreateOutput(const std::unique_ptr<PartWriter>& writer, OutputOwner& /*owner*/) {
-  return {writer.get()};
+DeedPartWriter CreateOutput(const std::unique_ptr<PartWriter>& writer, OutputOwner& owner) {
+  return {writer.get(), &owner.KeepValue(Status())};
 }
 
 DeedUpload CreateOutput(const Upload& upload, OutputOwner& /*owner*/) { return {&upload}; }

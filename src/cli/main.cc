@@ -1,9 +1,11 @@
+#include "base/standard_descriptors.h"
 #include "cli/commands.h"
 #include "cli/program.h"
 #include "cli/signal_report.h"
 #include "runtime/file_limit.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  deed::OccupyStandardDescriptors();
   deed::InstallTerminationHandlers();
   deed::RaiseOpenFileLimit();
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/thread_context.h"
 
 namespace deed {
 namespace {
@@ -120,7 +121,7 @@ EncodedExtent ExtentBuilder::Finish() {
   if (size_ % kBlockBytes != 0) {
     buffers_.back().append(kChecksumBytes, '\0');
   }
-  thread_local Sha256 hasher;
+  auto& hasher = GetThreadContext<Sha256>();
   // The checksums stay unmasked until the extent's hash is known.
   absl::InlinedVector<uint8_t*, 1> checksums;
   uint64_t offset = 0;

@@ -11,6 +11,8 @@ namespace deed {
 namespace {
 
 constexpr size_t kTypicalPackedFileCount = 12;
+// A removed file keeps its entry and its extents.
+constexpr size_t kMaxRemovedFileCount = kMaxExtentsPerPart - kMaxFilesPerPart;
 
 }  // namespace
 
@@ -21,7 +23,11 @@ Status MakeMissingFileError() {
 Status PartEncoder::CheckNewFile(std::string_view path) const {
   DEED_RETURN_IF_ERROR(ValidateFilePath(path));
   DEED_RETURN_IF_ERROR(CheckPathIsUnused(path));
-  if (paths_.size() + removed_file_count_ == kMaxFilesPerPart) {
+  if (removed_file_count_ > kMaxRemovedFileCount) {
+    return MakeError(StatusCode::kTooLarge, "the part exceeds the limit of {} replaced files",
+                     kMaxRemovedFileCount);
+  }
+  if (paths_.size() == kMaxFilesPerPart) {
     return MakeError(StatusCode::kTooLarge, "the part exceeds the limit of {} files",
                      kMaxFilesPerPart);
   }
@@ -82,6 +88,7 @@ Status PartEncoder::CloseFile(OpenFileId id) {
 void PartEncoder::RemoveFile(OpenFileId id) {
   const auto& [file, owner] = opened_files_.at(std::to_underlying(id));
   DEED_CHECK(owner == nullptr && paths_.erase(file->path()) == 1);
+  path_bytes_ -= file->path().size();
   file->clear_path();
   ++removed_file_count_;
 }

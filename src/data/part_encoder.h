@@ -72,7 +72,7 @@ class PartEncoder {
   Result<OpenFileId> OpenFile(std::string_view path);
   void SelectFile(OpenFileId id);
   Status CloseFile(OpenFileId id);
-  // Leaves a closed file out of the manifest. It still counts toward the limits of the part.
+  // Leaves a closed file out of the manifest. Its bytes and extents still count toward the limits.
   void RemoveFile(OpenFileId id);
 
   // Starts a new extent within the open file, as where a Concatenate has joined two files.

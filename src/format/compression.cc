@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/errors.h"
+#include "base/thread_context.h"
 #include "format/size_limits.h"
 
 namespace deed {
@@ -14,18 +15,17 @@ constexpr int kMaxWindowBits = 23;
 constexpr size_t kMinStepBytes = size_t{4} << 10;
 constexpr size_t kMaxStepBytes = size_t{2} << 20;
 
-// Each thread keeps its contexts. Creating one executes CPUID, which traps in a virtual machine.
-ZSTD_CCtx* GetCompressor() {
-  thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> kContext(ZSTD_createCCtx(),
-                                                                                 ZSTD_freeCCtx);
-  return kContext.get();
-}
+struct CompressorContext {
+  std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> pointer{ZSTD_createCCtx(), ZSTD_freeCCtx};
+};
 
-ZSTD_DCtx* GetDecompressor() {
-  thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> kContext(ZSTD_createDCtx(),
-                                                                                 ZSTD_freeDCtx);
-  return kContext.get();
-}
+struct DecompressorContext {
+  std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> pointer{ZSTD_createDCtx(), ZSTD_freeDCtx};
+};
+
+// Each thread keeps its contexts. Creating one executes CPUID, which traps in a virtual machine.
+ZSTD_CCtx* GetCompressor() { return GetThreadContext<CompressorContext>().pointer.get(); }
+ZSTD_DCtx* GetDecompressor() { return GetThreadContext<DecompressorContext>().pointer.get(); }
 
 }  // namespace
 

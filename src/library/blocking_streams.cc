@@ -8,7 +8,11 @@ namespace deed {
 namespace {
 
 // The stream belongs to the node's thread, and its plan refers to `files`.
-struct StreamState {
+struct StreamState final : SuspendedCall {
+  explicit StreamState(std::vector<FileInfo> files) : files(std::move(files)) {}
+
+  void Cancel() override { stream.reset(); }
+
   std::vector<FileInfo> files;
   std::unique_ptr<ReadStream> stream;
 };
@@ -53,6 +57,7 @@ Status EmbeddedNode::StreamToSink(const PartVersion& version, std::vector<FileIn
     if (state->stream == nullptr) {
       state->stream = service().OpenReadStream(version, ReadPlan(state->files, first_offset),
                                                service().account(), timeout);
+      calls_->AddSuspendedCall(*state);
     }
     const auto count_bytes = [](const ReadResult& batch) {
       return CountContentBytes(batch.contents);
@@ -64,11 +69,12 @@ Status EmbeddedNode::StreamToSink(const PartVersion& version, std::vector<FileIn
     result.memory.SetSize(0);
     co_return StreamStep{std::move(result), state->stream->IsDone() ? nullptr : std::move(state)};
   };
-  auto state = MakeSharedOnRuntime<StreamState>(calls_->handle(), std::move(files));
+  const std::shared_ptr<CallRunner> calls = calls_;  // The node may be destroyed during a sink.
+  auto state = MakeSharedOnRuntime<StreamState>(calls->handle(), std::move(files));
   while (state != nullptr) {
     DEED_ASSIGN_OR_RETURN(
         StreamStep step,
-        calls_->RunBlocking<StreamStep>([&read_next, moved_state = std::move(state)]() mutable {
+        calls->RunBlocking<StreamStep>([&read_next, moved_state = std::move(state)]() mutable {
           return read_next(std::move(moved_state));
         }));
     for (size_t index = 0; index < step.result.contents.size(); ++index) {

@@ -38,6 +38,15 @@ class Completion {
   Callback<T> callback_;
 };
 
+// The state of a blocking method between two of its calls, such as the read-ahead of a stream.
+class SuspendedCall : public boost::intrusive::list_base_hook<AutoUnlink> {
+ public:
+  virtual ~SuspendedCall() = default;
+
+  // Frees all that refers to the node.
+  virtual void Cancel() = 0;
+};
+
 // It may outlive the node.
 class CallRunner {
  public:
@@ -83,12 +92,16 @@ class CallRunner {
         [&](Callback<T> callback) { StartCall(std::move(callback), std::move(create_task)); });
   }
 
+  // Makes CancelCalls cancel `call`, unless that is destroyed earlier. Requires a running call.
+  void AddSuspendedCall(SuspendedCall& call) { suspended_calls_.push_back(call); }
+
   // Rejects all later calls, and cancels the running ones unless their result is an Outcome:
   // NodeCore::Close ends those with their operation ids.
   Task<> CancelCalls() {
     is_closing_ = true;
     co_await SleepUntil(TimePoint::min());  // Lets the calls that were just spawned start.
     cancellable_calls_.CancelAll();
+    suspended_calls_.clear_and_dispose([](SuspendedCall* call) { call->Cancel(); });
   }
 
   // Waits up to `timeout` for the operations, and as long for callbacks that start further calls.
@@ -125,6 +138,7 @@ class CallRunner {
   TaskScope operations_;
   TaskScope cancellable_calls_;
   TaskScope rejected_calls_;
+  boost::intrusive::list<SuspendedCall, VariableTimeSize> suspended_calls_;
 };
 
 }  // namespace deed

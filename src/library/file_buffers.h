@@ -4,7 +4,6 @@
 #include <cstdio>
 #include <map>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,12 +16,10 @@ namespace deed {
 
 // A queue of bytes for each open file of a part. Thousands of incomplete chunks exceed any memory,
 // so it moves them to an unnamed temporary file instead of waiting for the budget. Every method may
-// block on that file.
+// block on that file, whose bytes are verified when they are read.
 class FileBuffers {
  public:
-  // No queue gets more than `max_queue_bytes` between two times at which it is empty.
-  FileBuffers(std::shared_ptr<MemoryAccount> account, uint64_t max_queue_bytes)
-      : max_queue_bytes_(max_queue_bytes), memory_(std::move(account)) {}
+  explicit FileBuffers(std::shared_ptr<MemoryAccount> account) : memory_(std::move(account)) {}
 
   Status Append(OpenFileId id, std::string_view bytes);
   uint64_t GetSize(OpenFileId id) const;
@@ -32,9 +29,15 @@ class FileBuffers {
   void RemovePrefix(OpenFileId id, uint64_t size_bytes);
 
  private:
-  // Its bytes are a range of its region in the temporary file, and then `tail`.
+  // A region of the temporary file. Only the last one of a queue is not full.
+  struct Block {
+    uint64_t offset = 0;
+    uint32_t crc32c = 0;
+  };
+
+  // Its bytes are a range of the concatenation of `blocks`, and then `tail`.
   struct Queue {
-    std::optional<uint64_t> region_offset;
+    std::vector<Block> blocks;
     uint64_t spilled_begin = 0;
     uint64_t spilled_end = 0;
     Cord tail;
@@ -43,14 +46,14 @@ class FileBuffers {
   bool TryReserveBytes(uint64_t added_bytes);
   Status SpillTails();
   Status SpillBytes(Queue& queue, std::string_view bytes);
+  Result<uint64_t> AllocateBlock();
 
-  const uint64_t max_queue_bytes_;
   std::map<OpenFileId, Queue> queues_;  // None is empty.
   uint64_t tail_bytes_ = 0;
   MemoryReservation memory_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> spill_file_{nullptr, std::fclose};
-  uint64_t region_count_ = 0;
-  std::vector<uint64_t> free_region_offsets_;
+  uint64_t block_count_ = 0;
+  std::vector<uint64_t> free_block_offsets_;
   std::string transfer_buffer_;
 };
 

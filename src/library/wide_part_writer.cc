@@ -7,8 +7,7 @@
 namespace deed {
 
 WidePartWriter::WidePartWriter(AsyncPartWriter writer)
-    : writer_(std::move(writer)),
-      buffers_(std::make_unique<FileBuffers>(writer_.account(), writer_.chunk_bytes())) {}
+    : writer_(std::move(writer)), buffers_(std::make_unique<FileBuffers>(writer_.account())) {}
 
 Result<OpenFileId> WidePartWriter::OpenFile(std::string_view path) {
   DEED_ASSIGN_OR_RETURN(const OpenFileId id, writer_.OpenFile(path));

@@ -12,6 +12,8 @@
 #include <system_error>
 #include <unordered_set>
 
+#include "base/standard_descriptors.h"
+
 namespace deed {
 namespace {
 
@@ -29,7 +31,7 @@ class SocketRegistry {
   template <typename CreateDescriptor>
   std::expected<int, int> OpenDescriptor(CreateDescriptor create_descriptor) {
     const std::scoped_lock lock(mutex_);
-    const int descriptor = create_descriptor();
+    const int descriptor = MoveAboveStandardDescriptors(create_descriptor());
     if (descriptor < 0) {
       return std::unexpected(errno);
     }

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/thread_context.h"
 
 namespace deed {
 namespace {
@@ -50,7 +51,7 @@ Sha256Digest Sha256::Finish() {
 }
 
 Sha256Digest ComputeSha256(std::string_view bytes) {
-  thread_local Sha256 hasher;
+  auto& hasher = GetThreadContext<Sha256>();
   hasher.Update(bytes);
   return hasher.Finish();
 }

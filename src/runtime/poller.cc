@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "base/errors.h"
+#include "base/standard_descriptors.h"
 
 namespace deed {
 namespace {
@@ -20,8 +21,8 @@ constexpr Duration kMaxTimeout = 60min;
 }  // namespace
 
 Poller::Poller()
-    : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)),
-      interrupt_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+    : epoll_descriptor_(MoveAboveStandardDescriptors(epoll_create1(EPOLL_CLOEXEC))),
+      interrupt_descriptor_(MoveAboveStandardDescriptors(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))) {
   // Each write is an edge, so the eventfd is never read.
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
   if (epoll_descriptor_ < 0 || interrupt_descriptor_ < 0 ||

@@ -24,30 +24,35 @@ constexpr size_t kMaxFilePieceBytes = size_t{256} << 10;
 
 struct OpenUpload::State {
   struct File {
-    uint64_t request_number = 0;
+    uint64_t put_number = 0;
     OpenFileId id{};
     bool is_complete = false;
   };
 
-  Result<bool> StartFile(const std::string& path, uint64_t request_number) {
+  Result<bool> StartFile(const std::string& path, uint64_t put_number) {
     if (part.upload != nullptr) {
       return MakeFinishedUploadError();
     }
     const auto earlier = files.find(path);
+    if (earlier != files.end() && earlier->second.put_number >= put_number) {
+      return MakeError(StatusCode::kPreconditionFailed,
+                       "put_number is {}, but file {} has had the PUT with put_number {}",
+                       put_number, QuoteText(path), earlier->second.put_number);
+    }
     DEED_RETURN_IF_ERROR(earlier == files.end() ? Status() : writer.RemoveFile(earlier->second.id));
     const Result<OpenFileId> id = writer.OpenFile(path);
     if (!id.ok()) {  // The part must not be finished without a file that it has had.
       return earlier == files.end() ? id.status() : writer.RecordError(id.status());
     }
-    files[path] = {request_number, *id};
+    files[path] = {put_number, *id};
     return true;
   }
 
   // Removes what it has appended from `piece`.
-  Result<bool> TryAppendPiece(const std::string& path, uint64_t request_number, Cord& piece,
+  Result<bool> TryAppendPiece(const std::string& path, uint64_t put_number, Cord& piece,
                               bool is_last) {
     File& file = files.at(path);
-    if (file.request_number != request_number) {
+    if (file.put_number != put_number) {
       return MakeError(StatusCode::kPreconditionFailed, "a later request has replaced file {}",
                        QuoteText(path));
     }
@@ -68,14 +73,37 @@ struct OpenUpload::State {
     return file.is_complete;
   }
 
-  Result<bool> TryFinish() {
+  Status CheckPutNumbers(const std::vector<uint64_t>& put_numbers) const {
+    std::vector<uint64_t> own_numbers;
     for (const auto& [path, file] : files) {
       if (!file.is_complete) {
         return MakeError(StatusCode::kPreconditionFailed,
                          "file {} is incomplete; wait for its request, or send it again",
                          QuoteText(path));
       }
+      if (!std::ranges::binary_search(put_numbers, file.put_number)) {
+        return MakeError(StatusCode::kPreconditionFailed,
+                         "file {} has the content of the PUT with put_number {}, which put_numbers "
+                         "omits; send the file again",
+                         QuoteText(path), file.put_number);
+      }
+      own_numbers.push_back(file.put_number);
     }
+    std::ranges::sort(own_numbers);
+    if (own_numbers == put_numbers) {
+      return {};
+    }
+    const auto [own, listed] = std::ranges::mismatch(own_numbers, put_numbers);
+    return MakeError(StatusCode::kPreconditionFailed,
+                     "put_numbers must have one entry for each of the {} files, but {} is that of "
+                     "none or of several; send its file again",
+                     files.size(),
+                     std::min(own == own_numbers.end() ? UINT64_MAX : *own,
+                              listed == put_numbers.end() ? UINT64_MAX : *listed));
+  }
+
+  Result<bool> TryFinish(const std::vector<uint64_t>& put_numbers) {
+    DEED_RETURN_IF_ERROR(CheckPutNumbers(put_numbers));
     if (part.upload != nullptr) {
       return true;
     }
@@ -95,9 +123,11 @@ Status MakeFinishedUploadError() {
 OpenUpload::OpenUpload(Runtime& runtime, AsyncPartWriter writer)
     : runtime_(runtime), state_(std::make_shared<State>(WidePartWriter(std::move(writer)))) {}
 
-Task<Result<uint64_t>> OpenUpload::ReceiveFile(std::string path, BodySource body,
-                                               Duration timeout) {
-  const uint64_t number = ++request_count_;
+Task<Result<ReceivedFile>> OpenUpload::ReceiveFile(std::string path,
+                                                   std::optional<uint64_t> put_number,
+                                                   BodySource body, Duration timeout) {
+  const uint64_t number = put_number.value_or(max_put_number_ + 1);
+  max_put_number_ = std::max(max_put_number_, number);
   ++receiving_file_count_;
   const absl::Cleanup end_request = [this] { --receiving_file_count_; };
   DEED_CO_RETURN_IF_ERROR(co_await RunStep(
@@ -120,11 +150,14 @@ Task<Result<uint64_t>> OpenUpload::ReceiveFile(std::string path, BodySource body
     DEED_CO_RETURN_IF_ERROR(co_await RunStep(std::move(append_piece), timeout));
     memory.SetSize(0);
   }
-  co_return size_bytes;
+  co_return ReceivedFile{size_bytes, number};
 }
 
-Task<Result<StagedPart>> OpenUpload::Finish(Duration timeout) {
-  DEED_CO_RETURN_IF_ERROR(co_await RunStep(&State::TryFinish, timeout));
+Task<Result<StagedPart>> OpenUpload::Finish(std::vector<uint64_t> put_numbers, Duration timeout) {
+  auto finish = [numbers = std::move(put_numbers)](State& state) {
+    return state.TryFinish(numbers);
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await RunStep(std::move(finish), timeout));
   co_return state_->part;
 }
 

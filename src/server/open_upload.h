@@ -4,7 +4,9 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "data/semaphore.h"
 #include "library/wide_part_writer.h"
@@ -16,6 +18,14 @@ namespace deed {
 
 Status MakeFinishedUploadError();
 
+// Every JSON parser represents the numbers up to this one exactly.
+inline constexpr uint64_t kMaxPutNumber = uint64_t{1} << 52;
+
+struct ReceivedFile {
+  uint64_t size_bytes = 0;
+  uint64_t put_number = 0;
+};
+
 // An upload that receives each file in a request of its own, any number of them concurrently. It
 // must outlive its Tasks. `timeout` bounds each wait for memory.
 class OpenUpload {
@@ -23,11 +33,14 @@ class OpenUpload {
   OpenUpload(Runtime& runtime, AsyncPartWriter writer);
 
   // Makes `body` the content of the file at `path`, and fails an earlier call for that path. Unless
-  // it succeeds, the file is incomplete. Returns its size.
-  Task<Result<uint64_t>> ReceiveFile(std::string path, BodySource body, Duration timeout);
+  // it succeeds, the file is incomplete. It fails without an effect if the path has had an equal or
+  // a greater `put_number`, whose default exceeds all earlier ones.
+  Task<Result<ReceivedFile>> ReceiveFile(std::string path, std::optional<uint64_t> put_number,
+                                         BodySource body, Duration timeout);
 
-  // Fails with kPreconditionFailed, and stays open, while a file is incomplete.
-  Task<Result<StagedPart>> Finish(Duration timeout);
+  // Fails with kPreconditionFailed, and stays open, unless all files are complete and the sorted
+  // `put_numbers` are exactly theirs.
+  Task<Result<StagedPart>> Finish(std::vector<uint64_t> put_numbers, Duration timeout);
 
   // Returns true once no call can succeed any more.
   bool has_failed() const { return has_failed_; }
@@ -45,7 +58,7 @@ class OpenUpload {
   Runtime& runtime_;
   const std::shared_ptr<State> state_;
   Semaphore step_lock_{1};
-  uint64_t request_count_ = 0;
+  uint64_t max_put_number_ = 0;
   size_t receiving_file_count_ = 0;
   bool has_failed_ = false;
   TaskScope steps_{runtime_};

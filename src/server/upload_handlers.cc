@@ -1,9 +1,13 @@
+#include <algorithm>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "base/names.h"
 #include "deed/limits.h"
+#include "runtime/hash.h"
 #include "runtime/timeout.h"
+#include "server/field_reader.h"
 #include "server/handlers.h"
 #include "server/open_upload.h"
 #include "server/part_stager.h"
@@ -29,6 +33,34 @@ Status ReleaseIfFailed(ApiRequest& request, const OpenUpload& upload, const Stat
   return AddContext(error, "the upload has failed and is released");
 }
 
+// Returns them sorted.
+Task<Result<std::vector<uint64_t>>> ReadPutNumbers(ApiRequest& request) {
+  const Result<Json> body =
+      co_await ReadJsonRequest(request.exchange, request.memory, request.timeout);
+  if (body.code() == StatusCode::kInvalidArgument) {
+    co_return AddContext(body.status(), "expected an object with the put_numbers of all files");
+  }
+  DEED_CO_RETURN_IF_ERROR(body.status());
+  FieldReader reader(*body);
+  const Json* field = reader.Find("put_numbers", Json::value_t::array);
+  DEED_CO_RETURN_IF_ERROR(reader.Finish());
+  if (field == nullptr || field->size() > kMaxFilesPerPart ||
+      !std::ranges::all_of(*field, &Json::is_number_unsigned)) {
+    co_return MakeError(
+        StatusCode::kInvalidArgument,
+        "field \"put_numbers\" must have the put_number of each of at most {} files",
+        kMaxFilesPerPart);
+  }
+  auto put_numbers = field->get<std::vector<uint64_t>>();
+  std::ranges::sort(put_numbers);
+  co_return put_numbers;
+}
+
+std::string ComputeFileListDigest(const std::vector<uint64_t>& put_numbers) {
+  return std::string(ViewBytes(ComputeSha256(
+      {reinterpret_cast<const char*>(put_numbers.data()), put_numbers.size() * sizeof(uint64_t)})));
+}
+
 }  // namespace
 
 Task<Status> HandleCreateUpload(ApiRequest& request) {
@@ -52,6 +84,11 @@ Task<Status> HandleOpenUpload(ApiRequest& request) {
 }
 
 Task<Status> HandleUploadFile(ApiRequest& request) {
+  std::optional<uint64_t> put_number;
+  if (request.FindParameter("put_number")) {
+    DEED_CO_ASSIGN_OR_RETURN(put_number,
+                             request.GetIntegerParameter("put_number", 0, 0, kMaxPutNumber));
+  }
   UploadRegistry& uploads = request.context.uploads;
   const std::shared_ptr<OpenUpload> upload = uploads.FindOpenUpload(request.name);
   if (upload == nullptr) {
@@ -67,25 +104,35 @@ Task<Status> HandleUploadFile(ApiRequest& request) {
     co_return uploads.FindOpenUpload(request.name) ? std::move(piece)
                                                    : MakeUnknownUploadError(request);
   };
-  const Result<uint64_t> size_bytes = co_await upload->ReceiveFile(
-      request.file_path, std::move(body), ClampTimeout(request.timeout));
-  if (!size_bytes.ok()) {
-    co_return ReleaseIfFailed(request, *upload, size_bytes.status());
+  const Result<ReceivedFile> file = co_await upload->ReceiveFile(
+      request.file_path, put_number, std::move(body), ClampTimeout(request.timeout));
+  if (!file.ok()) {
+    co_return ReleaseIfFailed(request, *upload, file.status());
   }
-  co_return co_await request.RespondWithJson({{"path", request.file_path}, {"size", *size_bytes}});
+  co_return co_await request.RespondWithJson(
+      {{"path", request.file_path}, {"size", file->size_bytes}, {"put_number", file->put_number}});
 }
 
 Task<Status> HandleFinishUpload(ApiRequest& request) {
+  DEED_CO_ASSIGN_OR_RETURN(std::vector<uint64_t> put_numbers, co_await ReadPutNumbers(request));
+  request.memory.SetSize(put_numbers.size() * sizeof(uint64_t));
+  DEED_CO_RETURN_IF_ERROR(
+      request.GetCurrentScope()->Check(Permission::kWrite, request.namespace_name));
+  const std::string digest = ComputeFileListDigest(put_numbers);
   UploadRegistry& uploads = request.context.uploads;
   if (const std::shared_ptr<OpenUpload> upload = uploads.FindOpenUpload(request.name)) {
-    const Result<StagedPart> part = co_await upload->Finish(ClampTimeout(request.timeout));
+    const Result<StagedPart> part =
+        co_await upload->Finish(std::move(put_numbers), ClampTimeout(request.timeout));
     if (!part.ok()) {
       co_return ReleaseIfFailed(request, *upload, part.status());
     }
-    uploads.FinishOpenUpload(request.name, part->upload, part->size, part->manifest_bytes);
+    uploads.FinishOpenUpload(request.name, part->upload, part->size, part->manifest_bytes, digest);
   }
   if (uploads.Find(request.name) == nullptr) {
     co_return MakeUnknownUploadError(request);
+  }
+  if (!uploads.HasFileList(request.name, digest)) {
+    co_return MakeFinishedUploadError();
   }
   co_return co_await request.RespondWithJson({{"upload_id", request.name}});
 }

@@ -97,12 +97,20 @@ Status UploadRegistry::AddOpenUpload(const std::string& upload_id,
 
 // The manifest may exceed the limit, since a refusal would discard all files that were received.
 void UploadRegistry::FinishOpenUpload(const std::string& upload_id, Upload upload,
-                                      uint64_t part_bytes, uint64_t manifest_bytes) {
+                                      uint64_t part_bytes, uint64_t manifest_bytes,
+                                      std::string file_list_digest) {
   if (Entry* entry = RenewEntry(upload_id); entry != nullptr && entry->open_upload != nullptr) {
     entry->open_upload = nullptr;
+    entry->file_list_digest = std::move(file_list_digest);
     entry->upload = std::move(upload);
     SetCountedBytes(*entry, CountUploadBytes(limits_, part_bytes, manifest_bytes));
   }
+}
+
+bool UploadRegistry::HasFileList(const std::string& upload_id,
+                                 const std::string& file_list_digest) {
+  const Entry* entry = RenewEntry(upload_id);
+  return entry != nullptr && entry->file_list_digest == file_list_digest;
 }
 
 Upload UploadRegistry::Find(const std::string& upload_id) {

@@ -48,9 +48,12 @@ class UploadRegistry {
   // Until it is finished, an open upload counts as a large part. Fails like Add.
   Status AddOpenUpload(const std::string& upload_id, std::shared_ptr<OpenUpload> open_upload,
                        const std::string& owner);
-  // Has no effect unless the id is that of an open upload.
+  // Has no effect unless the id is that of an open upload. `file_list_digest` identifies the files
+  // that the request has listed.
   void FinishOpenUpload(const std::string& upload_id, Upload upload, uint64_t part_bytes,
-                        uint64_t manifest_bytes);
+                        uint64_t manifest_bytes, std::string file_list_digest);
+  // Returns false unless the id is that of an open upload that was finished with this digest.
+  bool HasFileList(const std::string& upload_id, const std::string& file_list_digest);
 
   // Both restart the upload's idle timeout. They return null for an unknown id, and for an upload
   // of the other kind.
@@ -81,6 +84,7 @@ class UploadRegistry {
     uint64_t counted_bytes = 0;
     bool has_unresolved_operation = false;
     std::shared_ptr<OpenUpload> open_upload = nullptr;  // Set instead of `upload`.
+    std::string file_list_digest = {};
   };
 
   // Returns null for an unknown id.

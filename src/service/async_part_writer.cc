@@ -188,14 +188,17 @@ Result<Upload> AsyncPartWriter::Finish() {
 }
 
 Status AsyncPartWriter::RecordError(Status status) {
-  if (!status.ok()) {
-    error_ = status;
+  if (status.ok()) {
+    return status;
+  }
+  if (error_.ok()) {  // A later error is only a consequence of the first.
+    error_ = std::move(status);
     encoder_.reset();
     transfer_.reset();
     file_memory_.SetSize(0);
     manifest_memory_.SetSize(0);
   }
-  return status;
+  return error_;
 }
 
 Status AsyncPartWriter::CheckState() {

@@ -4,9 +4,10 @@ import contextlib
 import http.client
 import json
 import os
+import subprocess
 import urllib.parse
 
-from harness import format_path, run_node, wait_until
+from harness import DEED, create_environment, format_path, run_node, wait_until
 
 MIB = 1 << 20
 
@@ -18,9 +19,14 @@ class OpenUpload:
         response = node.request("POST", format_path(namespace, "open-uploads"))
         self.upload_id = response.expect(200).json["upload_id"]
         self.path = format_path(namespace, "uploads", self.upload_id)
+        self.put_numbers = {}  # By path.
 
-    def put_file(self, path, content):
-        return self.node.request("PUT", f"{self.path}/files/{urllib.parse.quote(path)}", content)
+    def put_file(self, path, content, **query):
+        target = f"{self.path}/files/{urllib.parse.quote(path)}"
+        response = self.node.request("PUT", target, content, **query)
+        if response.status == 200:
+            self.put_numbers[path] = response.json["put_number"]
+        return response
 
     def start_file(self, path):
         """Returns a connection on which the chunked body is still to be sent."""
@@ -32,8 +38,9 @@ class OpenUpload:
         assert connection.sock.recv(4096).startswith(b"HTTP/1.1 100")  # The node has the file open.
         return contextlib.closing(connection)
 
-    def finish(self):
-        return self.node.request("POST", self.path)
+    def finish(self, put_numbers=None):
+        numbers = list(self.put_numbers.values()) if put_numbers is None else put_numbers
+        return self.node.request("POST", self.path, json.dumps({"put_numbers": numbers}))
 
     def commit(self, name):
         put = {"type": "put", "namespace": self.namespace, "name": name}
@@ -63,7 +70,9 @@ def test_interleaved_files_of_unknown_size_equal_an_archive(start_cluster):
                     send_chunk(connections[path], piece)
         assert node.get_status()["buffered_bytes"] <= 64 * MIB
         for path, connection in reversed(connections.items()):
-            assert end_body(connection) == (200, {"path": path, "size": len(files[path])})
+            status, reply = end_body(connection)
+            upload.put_numbers[path] = reply.pop("put_number")
+            assert (status, reply) == (200, {"path": path, "size": len(files[path])})
     upload.finish().expect(200)
     upload.commit("wide").expect(200)
     node.publish("t", "archive", files).expect(200)
@@ -87,6 +96,30 @@ def test_interrupted_file_must_be_sent_again(cluster, namespace):
     upload.commit("p").expect(200)
     assert cluster.nodes[1].read_part(namespace, "p") == {"f": b"last"}
     upload.finish().expect(404)
+
+
+def test_delayed_put_with_a_lower_number_has_no_effect(cluster, namespace):
+    upload = OpenUpload(cluster.nodes[0], namespace)
+    upload.put_file("f", b"last", put_number=3).expect(200)
+    for put_number in (1, 3):
+        upload.put_file("f", b"delayed", put_number=put_number).expect(412)
+    assert upload.put_file("g", b"other").json["put_number"] == 4
+    upload.finish().expect(200)
+    upload.commit("p").expect(200)
+    assert cluster.nodes[0].read_part(namespace, "p") == {"f": b"last", "g": b"other"}
+
+
+def test_finishing_requires_exactly_the_puts_that_the_upload_has(cluster, namespace):
+    upload = OpenUpload(cluster.nodes[0], namespace)
+    for path in ("f", "g", "f"):
+        upload.put_file(path, b"1").expect(200)
+    for put_numbers in ([1, 2], [2], [2, 3, 4], [2, 3, 3], []):
+        upload.finish(put_numbers).expect(412)
+    for body in (None, "{}", '{"put_numbers": [2, null]}'):
+        assert b"put_numbers" in upload.node.request("POST", upload.path, body).expect(400).body
+    upload.finish([3, 2]).expect(200)
+    upload.finish([2, 3]).expect(200)
+    upload.finish([2, 3, 4]).expect(412)
 
 
 def test_replaced_small_files_are_left_out(start_cluster):
@@ -129,3 +162,15 @@ def test_unusable_temporary_directory_fails_the_upload(start_cluster, tmp_path):
         upload = OpenUpload(node, "t")
         assert b"TMPDIR" in upload.put_file("f", bytes(5 * MIB)).body
         upload.finish().expect(404)
+
+
+def test_closed_standard_descriptors_are_not_reused(cluster):
+    command = ["sh", "-c", 'exec "$@" <&- 2>&-', "sh", DEED, "node", "--dir", cluster.directory]
+    command += ["--server-id", "daemon", "--listen", "127.0.0.1:0"]
+    with subprocess.Popen(command, env=create_environment(None), stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline()
+            targets = {os.readlink(f"/proc/{process.pid}/fd/{number}") for number in (0, 2)}
+        finally:
+            process.terminate()
+    assert targets == {os.devnull}

@@ -120,8 +120,8 @@ def test_node_accepts_exactly_the_described_query_parameters(cluster, namespace)
 def commit_each_type_of_mutation(client):
     call = client.call_operation
     upload_id = call("openUpload")["upload_id"]
-    call("uploadFile", b"text", upload_id=upload_id, path="directory/file")
-    call("finishUpload", upload_id=upload_id)
+    call("uploadFile", b"text", upload_id=upload_id, path="directory/file", put_number=7)
+    call("finishUpload", {"put_numbers": [7]}, upload_id=upload_id)
     attributes = {"text": "value", "binary": {"hex": "ff"}}
     mutations = {
         "set_properties": {"attributes": attributes, "max_shards": 2, "shard_key_delimiter": "/"},

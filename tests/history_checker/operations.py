@@ -66,10 +66,12 @@ class Transaction:
                 send_request("PUT", f"{upload_path}/files/{path}", get_content(pieces))
                 for path, pieces in batch.items()
             ]
-            for reply in await asyncio.gather(*requests):
+            replies = await asyncio.gather(*requests)
+            for reply in replies:
                 if reply.status != 200:
                     return reply
-        return await send_request("POST", upload_path)
+        put_numbers = [reply.json["put_number"] for reply in replies]
+        return await send_request("POST", upload_path, {"put_numbers": put_numbers})
 
     async def send_transaction(self, node, timeout_s):
         """Returns None if an upload has failed."""

@@ -185,6 +185,17 @@ TEST_F(CApiTest, RejectsNullPointers) {
   }
 }
 
+TEST_F(CApiTest, AWriterRepeatsTheErrorOfANullBuffer) {
+  auto* writer = CallFunction<DeedPartWriter>(deed_create_part_writer, node_, 0);
+  EXPECT_EQ(DescribeError(deed_begin_file(writer, "file")), "");
+  DeedUpload* upload = nullptr;
+  for (const DeedError* error :
+       {deed_append(writer, nullptr, 1), deed_append(writer, "x", 1),
+        deed_begin_file(writer, "next"), deed_finish_part(writer, &upload)}) {
+    EXPECT_EQ(DescribeError(error), "invalid_argument: bytes must not be null");
+  }
+}
+
 TEST_F(CApiTest, RejectsAConditionThatTheMutationWouldIgnore) {
   const DeedMutation drop{.type = "drop", .namespace_name = kNamespace, .if_version = "1"};
   DeedOutcome* outcome = nullptr;

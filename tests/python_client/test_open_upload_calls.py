@@ -86,3 +86,22 @@ def test_the_end_of_a_block_releases_an_unfinished_upload(client):
             upload.write_file("text", "rows")
     with pytest.raises(deed.NotFoundError):
         upload.finish()
+
+
+def test_a_file_whose_request_never_arrives_blocks_finish(client, namespace, monkeypatch):
+    def fail_request(*arguments):
+        raise deed.UnavailableError("overloaded", "the request was rejected")
+
+    upload = client.open_upload()
+    upload.write_file("data", b"first")
+    with monkeypatch.context() as patch:
+        patch.setattr("deedstore._failover.Try.request_result", fail_request)
+        with pytest.raises(deed.UnavailableError):
+            upload.write_file("data", iter([b"second"]))
+    with pytest.raises(deed.DeedError, match="precondition_failed"):
+        upload.finish()
+    upload.write_file("data", b"second")
+    with pytest.raises(deed.InvalidRequestError, match="also the directory"):
+        upload.write_file("data/child", b"")
+    expect_committed(client.commit([deed.Put(namespace, "part", upload.finish())]))
+    assert client.read_part(client.resolve(namespace, "part")) == {"data": b"second"}

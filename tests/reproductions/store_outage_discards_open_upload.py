@@ -20,7 +20,8 @@ with OperatorDeployment() as deployment:
     def put_file(path, content):
         return call_api(node, "PUT", f"{target}/files/{path}?timeout_ms=10000", content)
 
-    require(put_file("first", os.urandom(20 << 20))[0] == 200, "the first PUT failed")
+    status, first_reply = put_file("first", os.urandom(20 << 20))
+    require(status == 200, "the first PUT failed")
     content = os.urandom(120 << 20)
     deployment.set_faults({"methods": ["PUT"], "error_before_apply": 1})
     outage_end = threading.Timer(3 if IS_CONTROL else 13, deployment.set_faults, [{}])
@@ -30,6 +31,7 @@ with OperatorDeployment() as deployment:
     outage_end.join()
     if status != 200:
         status, reply = put_file("second", content)
-    finish_status = call_api(node, "POST", target)[0]
+    put_numbers = [first_reply["put_number"], reply.get("put_number", 0)]
+    finish_status = call_api(node, "POST", target, {"put_numbers": put_numbers})[0]
 summary = f"after the outage, the PUT got {status}, and the finishing request {finish_status}"
 report_findings([summary] * (finish_status != 200), summary)

@@ -31,10 +31,15 @@ def main():
         upload_id = json.loads(send("POST", f"{NAMESPACE_PATH}/open-uploads")[1])["upload_id"]
         target = f"{NAMESPACE_PATH}/uploads/{upload_id}"
         puts = [("id.bin", os.urandom(8 << 20)), ("value.bin", os.urandom(1000))]
-        statuses = {path: send("PUT", f"{target}/files/{path}", body)[0] for path, body in puts}
+        statuses = {
+            path: send("PUT", f"{target}/files/{path}?put_number={number}", body)[0]
+            for number, (path, body) in enumerate(puts)
+        }
         if statuses != {"id.bin": 200, "value.bin": 200 if IS_CONTROL else 503}:
             exit_with_setup_error(f"the PUTs have the statuses {statuses}")
         finish_status = send("POST", target)[0]
+        if finish_status != 200:
+            finish_status = send("POST", target, json.dumps({"put_numbers": [0, 1]}))[0]
         if finish_status != 200:
             if IS_CONTROL:
                 exit_with_setup_error(f"the finishing request gets {finish_status}")

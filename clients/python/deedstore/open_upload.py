@@ -1,6 +1,8 @@
 """Uploads whose files are sent one request each, so that their sizes need not be known."""
 
 import functools
+import json
+import threading
 from collections.abc import Iterable, Iterator
 from typing import BinaryIO, Self
 
@@ -8,7 +10,7 @@ from ._archive import BUFFER_TYPES, PIECE_BYTES, check_path
 from ._connection import NodeError, Request, format_path
 from ._failover import Failover, Try
 from ._transaction import release_uploads
-from .errors import UnavailableError
+from .errors import InvalidRequestError, UnavailableError
 from .mutations import Upload
 
 Buffer = bytes | bytearray | memoryview
@@ -32,6 +34,9 @@ class OpenUpload:
         self._namespace = namespace
         self._upload_id = upload_id
         self._is_finished = False
+        self._lock = threading.Lock()
+        self._put_count = 0
+        self._put_numbers: dict[str, int] = {}  # Of the latest try of each path.
 
     def __enter__(self) -> Self:
         return self
@@ -44,7 +49,7 @@ class OpenUpload:
         """Adds or replaces a file, and returns its size.
 
         A binary file or an iterable is read once, so its request is not retried. After an error,
-        `finish` may fail until the file is written again.
+        `finish` fails until the file is written again, unless the node has all its bytes.
         """
         check_path(path)
         if isinstance(content, str):
@@ -54,8 +59,18 @@ class OpenUpload:
         body = bytes(content) if isinstance(content, BUFFER_TYPES) else _iterate_pieces(content)
 
         def send_file(current: Try) -> int:
-            request = Request("PUT", target, body=body)
-            return current.request_result(request, lambda reply: int(reply["size"]))
+            with self._lock:
+                self._put_count += 1
+                is_new_path = path not in self._put_numbers
+                put_number = self._put_numbers[path] = self._put_count
+            request = Request("PUT", target, {"put_number": put_number}, body=body)
+            try:
+                return current.request_result(request, lambda reply: int(reply["size"]))
+            except InvalidRequestError:
+                with self._lock:  # A path that the part cannot have must not block `finish`.
+                    if is_new_path and self._put_numbers.get(path) == put_number:
+                        del self._put_numbers[path]
+                raise
 
         if isinstance(body, bytes):
             return self._failover.call(send_file)
@@ -66,7 +81,10 @@ class OpenUpload:
 
     def finish(self) -> Upload:
         """Returns the `files` of one Put or Clone, whose commit goes only to `node_url`."""
-        request = Request("POST", format_path(self._namespace, "uploads", self._upload_id))
+        with self._lock:
+            body = json.dumps({"put_numbers": list(self._put_numbers.values())}).encode()
+        target = format_path(self._namespace, "uploads", self._upload_id)
+        request = Request("POST", target, body=body)
         self._failover.call(lambda current: current.request_result(request, dict))
         self._is_finished = True
         return Upload(None, self.node_url, self._upload_id, self._namespace)
