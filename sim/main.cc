@@ -16,6 +16,7 @@
 #include "sim/damage/lost_end_scenario.h"
 #include "sim/damage/scenario.h"
 #include "sim/disk_cache_scenario.h"
+#include "sim/drop_scenario.h"
 #include "sim/engine_scenario.h"
 #include "sim/gateway/gateway_simulation.h"
 #include "sim/operation_id_scenario.h"
@@ -78,6 +79,9 @@ SeedResult RunAllScenarios(uint64_t seed, bool is_tracing) {
   }
   if (seed % kSeedsPerBackupScenario == 7) {
     AddScenarioResult(RunTransferScenario(seed, is_tracing), result);
+  }
+  if (seed % kSeedsPerBackupScenario == 15) {
+    AddScenarioResult(RunDropScenario(seed, is_tracing), result);
   }
   if (seed % kSeedsPerDamageScenario == 5) {
     AddScenarioResult(RunOperationIdScenario(seed, is_tracing), result);
@@ -174,6 +178,7 @@ int RunProgram(int argc, char** argv) {
   add_scenario("--engine", RunEngineScenario, "properties, sequences and TTLs");
   add_scenario("--disk-cache", RunDiskCacheScenario, "the disk cache");
   add_scenario("--transfers", RunTransferScenario, "renamed and exchanged namespaces");
+  add_scenario("--drops", RunDropScenario, "purges beside splits, joins and transfers");
   add_scenario("--races", RunRaceScenarios, "stale reads, late references and late read-backs");
   add_scenario("--unsafe-store", RunUnsafeTakeoverScenario, "a store that ignores conditions");
   add_scenario("--zonal-slots", RunZonalSlotScenario, "contended slots of a zonal log");

@@ -47,11 +47,20 @@ bool RunOracle::IsResharding(const std::string& shard_name) {
 void RunOracle::ObserveEdit(const pb::Change& change) {
   const pb::CatalogEdit& edit = change.catalog_edit();
   const NamespaceModel& shard = shards_[change.namespace_name()];
+  pb::ShardMap map;
+  if (const auto part = shard.parts.find(std::string(kMapPartName)); part != shard.parts.end()) {
+    ParseControlPart(*SerializePart(part->second), map);
+  }
   for (const auto* parts : {&shard.parts, &shard.dropped_parts}) {
     for (const auto& [name, part] : *parts) {
       if (edit.evicts_parts() && edit.first_name() <= name && name <= edit.last_name() &&
           std::ranges::count(edit.kept_names(), name) == 0) {
         stored_names_[change.namespace_name()].insert(name);
+        reporter_.Check(
+            IsInternalName(name) || GetShardOfName(map, GetCurrentGeneration(map), name) ==
+                                        GetShardNumber(change.namespace_name()),
+            "S116: {} flushes {}, which belongs to another shard",
+            FormatShardName(change.namespace_name()), name);
       }
     }
   }

@@ -36,6 +36,7 @@ enum class FsckProblemKind {
   kDamagedTrailer,  // An object is truncated after the last byte that is in use.
   kLostReceipts,    // Archived receipts are unreadable, so their operations are unresolved.
   kDamagedCopy,     // One of the two copies of a catalog run is damaged or missing.
+  kMisplacedPart,   // A shard has a part whose name belongs to another shard.
 };
 
 // Returns the snake_case name of `kind`, such as "missing_object".

@@ -82,6 +82,9 @@ bool PartCursor::Advance() {
 void PartCursor::TakeStoredEntry() {
   stored_name_ = stored_->GetName();
   part_ = table_.shadows().contains(stored_name_) ? nullptr : stored_->DecodeEntry().part;
+  if (part_ == nullptr && options_.on_shadow && stored_->IsNameInHashRange()) {
+    options_.on_shadow(stored_name_);
+  }
   if (part_ != nullptr && !options_.includes_dropped && table_.FindDropPosition(*part_) != 0) {
     part_ = nullptr;
   }

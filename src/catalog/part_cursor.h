@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -13,6 +14,8 @@ struct PartScanOptions {
   bool includes_dropped = false;
   bool includes_internal = false;  // Matters only for the empty prefix.
   bool needs_contents = true;      // If false, a part may lack its files and spans.
+  // If set, it is called for each stored name that a shadow hides.
+  std::function<void(std::string_view)> on_shadow = {};
 };
 
 // Visits the resident and the stored parts of a table in name order. It is valid until the next

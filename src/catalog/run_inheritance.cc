@@ -62,7 +62,10 @@ PartPointer CreateInheritedView(const pb::Intent& intent, uint64_t position) {
 
 HashRange GetHashRange(const pb::ShardMap& map, uint32_t shard_number) {
   const uint64_t count = GetShardCount(map, GetCurrentGeneration(map));
-  if (shard_number == 0 || shard_number > count || IsChangeIncomplete(map)) {
+  if (std::ranges::count(GetShardNumbers(map, GetCurrentGeneration(map)), shard_number) == 0) {
+    return {.first = 1, .last = 0};
+  }
+  if (shard_number == 0 || IsChangeIncomplete(map)) {
     return {};
   }
   const auto get_start = [count](uint64_t index) { return ((index << 32) + count - 1) / count; };
@@ -91,8 +94,9 @@ PartTable LoadRunSet(const pb::RunSet& runs) {
   return table;
 }
 
-// The sources have disjoint names, so only the order of each one's own tiers matters. Each has
-// compacted its own shadows, so two listings of one run stay apart.
+// The sources have disjoint ranges, so only the order of each one's own tiers matters. Each has
+// compacted its own shadows, so two listings of one run stay apart. Release 0.5.0 may have flushed
+// dropped parts and their shadows outside the range of a source, so its runs are narrowed to that.
 void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target,
                  std::string_view delimiter, pb::RunSet& inherited) {
   uint64_t tier = inherited.runs().empty() ? 0 : inherited.runs().rbegin()->tier();
@@ -111,13 +115,14 @@ void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target,
     copy.mutable_inheritance()->set_first_hash(range.first);
     copy.mutable_inheritance()->set_last_hash(range.last);
     copy.mutable_inheritance()->set_shard_key_delimiter(std::string(delimiter));
-    if (CountHashes(range) < CountHashes(listed)) {
+    if (CountHashes(range) < CountHashes({})) {
       NarrowRun(CountHashes(range) / CountHashes(listed), copy);
     }
   }
+  const HashRange common = IntersectHashRanges(source, target);
   for (const pb::Shadow& shadow : runs.shadows()) {
     if (const uint32_t hash = HashShardKey(shadow.name(), delimiter);
-        target.first <= hash && hash <= target.last) {
+        common.first <= hash && hash <= common.last) {
       *inherited.add_shadows() = shadow;
     }
   }

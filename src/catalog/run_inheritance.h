@@ -11,13 +11,13 @@
 
 namespace deed {
 
-// Inclusive.
+// Inclusive. It is empty if `first` exceeds `last`.
 struct HashRange {
   uint32_t first = 0;
   uint32_t last = UINT32_MAX;
 };
 
-// Returns the hashes of the names that a shard of the current generation of `map` may have.
+// Returns the hashes of the names that a shard may have in the current generation of `map`.
 HashRange GetHashRange(const pb::ShardMap& map, uint32_t shard_number);
 
 // Returns the runs and the shadows of the visible names of `table`.
@@ -26,7 +26,8 @@ pb::RunSet GetVisibleRuns(const PartTable& table);
 // Returns a table with only these runs and shadows, which must be valid.
 PartTable LoadRunSet(const pb::RunSet& runs);
 
-// Adds the share of the shard with `target` to `inherited`. `runs` are from the one with `source`.
+// Adds the share of the shard with `target` to `inherited`. `runs` are from the one with `source`,
+// and their entries outside that range reach no target.
 void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target,
                  std::string_view delimiter, pb::RunSet& inherited);
 

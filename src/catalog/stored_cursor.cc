@@ -1,5 +1,6 @@
 #include "catalog/stored_cursor.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "sorted/bloom_filter.h"
@@ -126,6 +127,12 @@ CursorState StoredCursor::Load() {
     seek_name_.reset();
   }
   return state_;
+}
+
+bool StoredCursor::IsNameInHashRange() const {
+  return std::ranges::any_of(merged_.input_indexes(), [this](size_t index) {
+    return IsInHashRange(*tiers_[index].runs[cursors_[index].run_index()], GetName());
+  });
 }
 
 CatalogEntry StoredCursor::DecodeEntry() {

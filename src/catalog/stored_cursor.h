@@ -73,6 +73,8 @@ class StoredCursor {
   std::string_view GetName() const { return merged_.GetKey(); }
   // Returns the part of the newest entry, and the shadow of the oldest. It may have neither.
   CatalogEntry DecodeEntry();
+  // Returns false if only runs that are narrowed to other names have the name.
+  bool IsNameInHashRange() const;
 
  private:
   std::vector<EntryCursor*> CreateInputs(size_t section);

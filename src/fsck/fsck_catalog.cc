@@ -16,7 +16,8 @@ constexpr size_t kConcurrentCatalogRunCount = 4;
 }  // namespace
 
 Task<Status> ScanShardParts(FsckContext& context, ReplicaLoader& loader, bool includes_dropped,
-                            CatalogReader::BatchVisitor visit, TableSelector select_table) {
+                            CatalogReader::BatchVisitor visit, TableSelector select_table,
+                            std::function<void(std::string_view)> on_shadow) {
   std::string last_name;
   const auto visit_batch = [&](std::vector<PartPointer> parts) {
     last_name = parts.back()->name();
@@ -27,7 +28,8 @@ Task<Status> ScanShardParts(FsckContext& context, ReplicaLoader& loader, bool in
                                                   ? select_table(last_name)
                                                   : Result<PartTable>(loader.state().part_table()));
     const Status status = co_await context.catalog.ScanParts(
-        std::move(table), {.includes_dropped = includes_dropped, .includes_internal = true},
+        std::move(table),
+        {.includes_dropped = includes_dropped, .includes_internal = true, .on_shadow = on_shadow},
         visit_batch, kNoDeadline, last_name);
     if (!context.IsDamage(status)) {
       co_return status;

@@ -17,8 +17,8 @@ using TableSelector = std::function<Result<PartTable>(const std::string& last_na
 // a run is missing, it refreshes `loader`, and continues after the last visited name. Fails with
 // kCorrupt if the new state needs that run too (S114).
 Task<Status> ScanShardParts(FsckContext& context, ReplicaLoader& loader, bool includes_dropped,
-                            CatalogReader::BatchVisitor visit,
-                            TableSelector select_table = nullptr);
+                            CatalogReader::BatchVisitor visit, TableSelector select_table = nullptr,
+                            std::function<void(std::string_view)> on_shadow = nullptr);
 
 // Refreshes `loader`. Returns null for an absent name.
 Task<Result<PartPointer>> ReadCurrentPart(FsckContext& context, ReplicaLoader& loader,

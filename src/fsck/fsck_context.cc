@@ -39,6 +39,8 @@ std::string_view GetProblemName(FsckProblemKind kind) {
       return "lost_receipts";
     case FsckProblemKind::kDamagedCopy:
       return "damaged_copy";
+    case FsckProblemKind::kMisplacedPart:
+      return "misplaced_part";
   }
   return "unknown";
 }

@@ -12,6 +12,7 @@
 #include "format/shard_name.h"
 #include "fsck/fsck_catalog.h"
 #include "fsck/move_follower.h"
+#include "fsck/placement_check.h"
 #include "fsck/shard_group.h"
 #include "fsck/traced_transfers.h"
 #include "gc/index_root.h"
@@ -296,7 +297,9 @@ class Tracer {
 
   Task<Status> TraceParts(const ShardGroup& group, ReplicaLoader& loader,
                           pb::FsckCheckpoint::Namespace& result) {
+    PlacementCheck placement(result.name());
     const auto select_table = [&](const std::string& last_name) {
+      placement.SetState(loader.state());
       if (!last_name.empty()) {
         pb::FsckCheckpoint::Namespace::NameRange& range = *result.add_earlier_ranges();
         range.set_last_name(last_name);
@@ -321,14 +324,18 @@ class Tracer {
           summary_.transaction_parts.emplace(result.name(), std::move(part));
         } else if (!IsInternalName(part->name()) &&
                    loader.state().part_table().FindDropPosition(*part) == 0) {
+          placement.CheckPart(*part);
           result.set_logical_bytes(result.logical_bytes() + part->GetFields().content.size);
           result.set_part_count(result.part_count() + 1);
         }
       }
       return counts_.Flush();
     };
-    co_return co_await ScanShardParts(context_, loader, /*includes_dropped=*/true, add_parts,
-                                      select_table);
+    DEED_CO_RETURN_IF_ERROR(co_await ScanShardParts(
+        context_, loader, /*includes_dropped=*/true, add_parts, select_table,
+        std::bind_front(&PlacementCheck::CheckShadow, &placement)));
+    placement.Report(context_);
+    co_return Status();
   }
 
   void RecordTransferIntent(const ShardGroup& group, const NamespaceState& state,

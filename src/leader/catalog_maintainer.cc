@@ -27,6 +27,14 @@ uint64_t GetInheritanceIndex(const ShardLeader& shard) {
   return std::max(timeline.move_index(), timeline.transfer_index());
 }
 
+// S116: a split or a join leaves the resident dropped parts in their shard, although their names
+// may now belong to another one. They must not enter a run.
+bool MustPurgeBeforeFlush(const ShardLeaderPointer& shard) {
+  const PartTable& table = shard->state().part_table();
+  return table.has_drops() && !table.dropped_map().empty() &&
+         table.drop_list().drops(0).position() < shard->state().timeline().message().move_index();
+}
+
 std::span<const CatalogTier> SelectDueTiers(ShardLeader& shard, const CatalogTuning& tuning) {
   const std::set<uint64_t>& busy_tiers = shard.catalog_work().busy_tiers;
   return SelectCompaction(shard.state().part_table().runs().tiers(),
@@ -125,6 +133,7 @@ void CatalogMaintainer::SelectLargestShards(const LogSession& session,
     const auto all_shards = std::views::values(session.shards());
     shards.assign(all_shards.begin(), all_shards.end());
   }
+  std::erase_if(shards, MustPurgeBeforeFlush);
   std::ranges::sort(shards, std::greater(), get_bytes);
   const size_t max_bytes =
       is_log_full ? session.flushable_bytes() - tuning_.max_resident_bytes / 4 * 3 : SIZE_MAX;
@@ -177,6 +186,10 @@ Task<Status> CatalogMaintainer::RewriteShard(SessionPointer session, ShardLeader
   while (!table.shadows().empty() && work.flushed_change_count < change_count) {
     DEED_CO_RETURN_IF_ERROR(
         co_await WaitUntilEditable(*session, shard, GetInheritanceIndex(*shard)));
+    if (MustPurgeBeforeFlush(shard)) {
+      co_return MakeError(StatusCode::kUnavailable, "{} must purge its dropped parts first",
+                          QuoteText(FormatShardName(shard->namespace_name())));
+    }
     DEED_CO_RETURN_IF_ERROR(co_await FlushShard(session, shard));
   }
   while (!work.busy_tiers.empty() || !session->CanAppend(shard->id())) {
@@ -200,7 +213,8 @@ Task<Status> CatalogMaintainer::FlushShards(SessionPointer session,
   DEED_CO_RETURN_IF_ERROR(co_await session->WaitUntilIdle(kNoDeadline));
   std::erase_if(shards, [&](const ShardLeaderPointer& shard) {
     return session->Find(shard->id()) != shard || shard->catalog_work().is_flushing ||
-           shard->control().AreRunsLocked() || shard->state().part_table().flushable_bytes() == 0;
+           shard->control().AreRunsLocked() || MustPurgeBeforeFlush(shard) ||
+           shard->state().part_table().flushable_bytes() == 0;
   });
   auto jobs = std::make_shared<std::vector<Job>>();
   for (const ShardLeaderPointer& shard : shards) {

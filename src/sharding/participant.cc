@@ -87,7 +87,7 @@ class Participant {
       co_return MakeError(StatusCode::kUnavailable, "{} must flush its parts first",
                           QuoteText(FormatShardName(shard_->namespace_name())));
     }
-    // The purge would otherwise go on while each try locks the namespaces in vain.
+    // PlanTransfers decides under the lock. This only saves the tries that it would refuse.
     if (lock_step_.mode() == pb::ShardRequest::TRANSFER &&
         shard_->state().part_table().has_drops()) {
       co_return MakeError(StatusCode::kUnavailable, "{} must purge its dropped parts first",

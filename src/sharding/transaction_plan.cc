@@ -110,7 +110,7 @@ std::string GetNamespace(const ShardId& shard) {
 
 // Gives each namespace a view with only the parts that were read. Its version index is 1 if it was
 // ever written and otherwise 0, so the provisional indexes start just above that.
-void AddViews(const NamespaceMaps& maps, ShareMap& shares, PlannerInput& input) {
+Status AddViews(const NamespaceMaps& maps, ShareMap& shares, PlannerInput& input) {
   for (auto& [shard, share] : shares) {
     NamespaceView& view = input.namespaces[GetNamespace(shard)];
     view.last_index = view.last_index > 0 || share.locked.position().index() > 0 ? 1 : 0;
@@ -125,9 +125,13 @@ void AddViews(const NamespaceMaps& maps, ShareMap& shares, PlannerInput& input) 
       continue;
     }
     for (PartPointer& part : std::exchange(share.read_parts, {})) {
-      DEED_CHECK(view.parts.Insert(std::move(part)).ok());
+      if (const Status status = view.parts.Insert(std::move(part)); !status.ok()) {
+        return AddContext(status, fmt::format("the shards of namespace {} disagree; run deed fsck",
+                                              QuoteText(GetNamespace(shard))));
+      }
     }
   }
+  return {};
 }
 
 // A drop need not read its parts. Each shard finds those with the prefix when it resolves its
@@ -264,7 +268,7 @@ ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps) 
 
 Result<pb::Receipt> PlanShares(const pb::Operation& operation, PlannerInput input,
                                const NamespaceMaps& maps, ShareMap& shares) {
-  AddViews(maps, shares, input);
+  DEED_RETURN_IF_ERROR(AddViews(maps, shares, input));
   input.exceeds_index_limit = ExceedsIndexLimit(operation, maps, shares);
   std::vector<Change> changes = PlanOperation(operation, input);
   std::map<std::string, uint64_t> version_counts;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/names.h"
 #include "catalog/mutated_namespaces.h"
 #include "catalog/shard_map.h"
 #include "catalog/version.h"
@@ -24,6 +25,7 @@ struct LockedNamespace {
           shares.at(shards.emplace_back(GetShardName(name, number))).locked;
       max_index = std::max(max_index, locked.position().index());
       has_parts = has_parts || locked.has_parts();
+      has_drops = has_drops || locked.has_drops();
     }
     const pb::Properties& properties = shares.at(shards.front()).locked.properties();
     base_index = properties.base_index();
@@ -36,6 +38,7 @@ struct LockedNamespace {
   uint64_t base_index = 0;
   uint64_t max_index = 0;
   bool has_parts = false;
+  bool has_drops = false;
   std::string delimiter;
 };
 
@@ -121,6 +124,10 @@ Status PlanTransfers(const pb::Operation& operation, const NamespaceMaps& maps, 
     }
     const LockedNamespace source(source_name, maps, shares);
     const LockedNamespace target(target_name, maps, shares);
+    if (source.has_drops) {  // S152: its runs leave it, and the purge would miss their parts.
+      return MakeError(StatusCode::kUnavailable, "namespace {} must purge its dropped parts first",
+                       QuoteText(source_name));
+    }
     DEED_RETURN_IF_ERROR(PlanDeparture(source, target, shares));
     PlanArrival(source, target, shares);
   }

@@ -3,7 +3,7 @@
 
 One transaction drops the prefix `secret/` permanently, and then deletes the table, which takes two
 phases. After `gc-retention`, the deletion is undone. With --control, the permanent drop has a
-transaction of its own.
+transaction of its own, as it has if the node rejects the combination.
 """
 
 import os
@@ -18,7 +18,7 @@ from _leads_helpers import (
     format_reply,
     restore_state,
 )
-from _repair import publish, require
+from _repair import commit, publish, require
 
 CONTENT = os.urandom(150_000).hex().encode()
 
@@ -28,10 +28,14 @@ with Deployment() as deployment:
     require(publish(node, "t", "secret/part", CONTENT)[0] == 200, "the first publish failed")
     require(publish(node, "t", "public/part", b"public")[0] == 200, "the second publish failed")
     drop = create_mutation("drop", "t", prefix="secret/", permanent=True)
-    if IS_CONTROL:
+    deletion = create_mutation("delete_namespace", "t")
+    status, outcome = (400, None) if IS_CONTROL else commit(node, [drop, deletion])
+    if status == 400:
+        require(read_part(node, "t", "secret%2Fpart")[0] == 200, "a rejected drop took effect")
         commit_mutations(node, drop)
-    mutations = [drop] * (not IS_CONTROL) + [create_mutation("delete_namespace", "t")]
-    operation_id = commit_mutations(node, *mutations)["operation_id"]
+        status, outcome = commit(node, [deletion])
+    require(status == 200, f"the deletion got {status}: {outcome}")
+    operation_id = outcome["operation_id"]
     time.sleep(20)
     print("objects with the dropped bytes:", find_keys_with_text(deployment, CONTENT[:200]))
     status, reply = restore_state(node, "t", to_namespace="t", before=operation_id)

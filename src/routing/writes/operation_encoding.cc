@@ -12,6 +12,7 @@
 #include "catalog/shard_map.h"
 #include "deed/limits.h"
 #include "routing/writes/operation_validation.h"
+#include "routing/writes/overlapping_drops.h"
 #include "runtime/hash.h"
 
 namespace deed {
@@ -233,6 +234,7 @@ Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutati
                      kMaxNamespacesPerTransaction);
   }
   encoded.operation.set_mutation_digest(ComputeDigest(encoded.operation.SerializeAsString()));
+  DEED_RETURN_IF_ERROR(ResolveOverlappingDrops(encoded.operation));
   return encoded;
 }
 

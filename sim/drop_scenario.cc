@@ -1,0 +1,393 @@
+#include "sim/drop_scenario.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+#include <set>
+#include <utility>
+
+#include "catalog/internal_parts.h"
+#include "catalog/shard_map.h"
+#include "format/shard_name.h"
+#include "fsck/fsck.h"
+#include "node/node_components.h"
+#include "runtime/combinators.h"
+#include "service/restore.h"
+#include "sim/cluster/cluster.h"
+#include "sim/random_source.h"
+#include "sim/reporter.h"
+
+namespace deed::sim {
+namespace {
+
+constexpr std::array kDropNamespaces = {"a", "b", "c"};
+constexpr int kDropRoundCount = 30;
+constexpr std::chrono::milliseconds kDropCallTimeout = 10min;
+constexpr const char* kWriteAttribute = "write";
+
+// The value of kWriteAttribute by part name. It is also the content of the part's file.
+using WritesByName = std::map<std::string, std::string>;
+
+struct ModelTable {
+  bool operator==(const ModelTable&) const = default;
+
+  WritesByName parts;
+  bool is_deleted = false;
+};
+
+using ModelPool = std::map<std::string, ModelTable>;
+
+// Each overload returns false if the mutation is refused.
+struct ModelMutator {
+  bool operator()(const Put& put) const {
+    pool[put.namespace_name].parts[put.name] = put.attributes.at(kWriteAttribute);
+    return !pool[put.namespace_name].is_deleted;
+  }
+  bool operator()(const Drop& drop) const {
+    std::erase_if(pool[drop.namespace_name].parts,
+                  [&](const auto& entry) { return entry.first.starts_with(drop.prefix); });
+    return true;
+  }
+  bool operator()(const DeleteNamespace& deletion) const {
+    pool[deletion.namespace_name] = {.is_deleted = true};
+    return true;
+  }
+  bool operator()(const SetProperties& change) const {
+    pool[change.namespace_name].is_deleted = false;
+    return true;
+  }
+  bool operator()(const RenameNamespace& rename) const {
+    std::swap(pool[rename.namespace_name], pool[rename.to_namespace]);
+    return pool[rename.namespace_name].is_deleted && !pool[rename.to_namespace].is_deleted;
+  }
+  bool operator()(const ExchangeNamespaces& exchange) const {
+    std::swap(pool[exchange.namespace_name], pool[exchange.to_namespace]);
+    return !pool[exchange.namespace_name].is_deleted && !pool[exchange.to_namespace].is_deleted;
+  }
+  bool operator()(const Snapshot& snapshot) const {
+    const ModelTable& source = snapshot_sources.at(snapshot.namespace_name);
+    return std::exchange(pool[snapshot.to_namespace], source) == ModelTable() && !source.is_deleted;
+  }
+  bool operator()(const auto& /*other*/) const { return false; }
+
+  ModelPool& pool;
+  const ModelPool& snapshot_sources;  // A snapshot reads its source at any instant of its call.
+};
+
+struct ModelCall {
+  std::vector<Mutation> mutations;
+  Outcome outcome = {};
+  // The parts that the first mutation has dropped, in each order that explains the round.
+  std::set<WritesByName> dropped_parts = {};
+};
+
+// Returns the drop that the first mutation of `call` is or implies.
+std::optional<Drop> FindFirstDrop(const ModelCall& call) {
+  if (const auto* deletion = std::get_if<DeleteNamespace>(&call.mutations.front())) {
+    return Drop{deletion->namespace_name, "", deletion->is_permanent};
+  }
+  const auto* drop = std::get_if<Drop>(&call.mutations.front());
+  return drop == nullptr ? std::nullopt : std::optional(*drop);
+}
+
+class DropScenario {
+ public:
+  DropScenario(uint64_t seed, bool is_tracing)
+      : random_(SeededRandom(~seed, 37)),
+        cluster_({.latency = kS3Latency, .seed = seed}),
+        reporter_(cluster_.scheduler(), is_tracing) {
+    NodeConfig& config = cluster_.default_config();
+    config.options.collector = {.interval = 2s,
+                                .retention = random_.DrawMilliseconds(2s, 10s),
+                                .erasure_period = random_.DrawMilliseconds(10s, 300s),
+                                .undo_period = 120min};
+    config.options.pool_settings.member_shard_count = 1;
+    config.options.max_shard_count = random_.DrawOneOf({1, 2, 3, 4});
+    config.options.split_load = 1;
+    config.options.join_delay = random_.DrawMilliseconds(200ms, 20s);
+    config.tuning.sharding.max_shards_per_server = 8;
+    config.tuning.sharding.min_split_interval = config.tuning.sharding.load_interval;
+    config.tuning.leader.max_parts_per_change = random_.DrawOneOf({2, 5});
+    config.tuning.leader.purge_step_bytes = random_.DrawOneOf({1, 1, 4096});
+  }
+
+  SeedResult Run() {
+    for (size_t index = 0; index < 3; ++index) {
+      nodes_.push_back(&StartNode(fmt::format("n{}", index)));
+    }
+    for (const char* name : kDropNamespaces) {
+      RunRound({{{CreatePropertyChange(name)}}});
+    }
+    for (int round = 0; round < kDropRoundCount && reporter_.violations().empty(); ++round) {
+      std::vector<ModelCall> calls(random_.DrawOneOf({1, 2, 2}));
+      for (ModelCall& call : calls) {
+        call.mutations = DrawMutations();
+      }
+      RunRound(std::move(calls));
+      CheckShadows();
+      if (random_.DrawBool(0.1)) {
+        SimNode*& node = random_.DrawElement(nodes_);
+        const std::string server_id = node->address();
+        cluster_.CrashNode(*node);
+        node = &StartNode(server_id);
+      }
+      cluster_.scheduler().RunFor(random_.DrawBool(0.3) ? random_.DrawDuration(10ms, 3s) : 0s);
+    }
+    if (reporter_.violations().empty()) {
+      CheckFinalState();
+    }
+    return {.violations = reporter_.violations(), .counters = cluster_.GetCounters()};
+  }
+
+ private:
+  // The limits differ, so a takeover or a split may lead to the first flush of a table.
+  SimNode& StartNode(const std::string& server_id) {
+    CatalogTuning& catalog = cluster_.default_config().tuning.leader.catalog;
+    catalog.flush_bytes = random_.DrawOneOf<size_t>({500, 8000, 16'000, 32'000, 4'000'000});
+    catalog.runs.run_bytes = random_.DrawSize(512, 65'536);
+    return cluster_.StartNode(server_id);
+  }
+
+  Mutation CreatePropertyChange(std::string namespace_name) {
+    return SetProperties{.namespace_name = std::move(namespace_name),
+                         .properties = {{}, random_.DrawOneOf<uint32_t>({0, 0, 1, 2}), delimiter_},
+                         .overwrite = true};
+  }
+
+  std::vector<Mutation> DrawMutations() {
+    const size_t index = random_.DrawInteger(0, 2);
+    const std::string name = kDropNamespaces.at(index);
+    const std::string other_name = kDropNamespaces.at((index + random_.DrawInteger(1, 2)) % 3);
+    const std::string prefix = fmt::format("k{}/", random_.DrawInteger(1, 3));
+    const bool is_permanent = random_.DrawBool(0.3);
+    const uint64_t percent = random_.DrawInteger(0, 99);
+    if (pool_[name].is_deleted && percent < 80) {
+      return {percent < 40 ? CreatePropertyChange(name) : RenameNamespace{other_name, name}};
+    }
+    if (percent < 40 || (pool_[name].parts.empty() && percent < 60)) {
+      std::vector<Mutation> puts;
+      for (size_t count = random_.DrawInteger(1, max_put_count_); puts.size() < count;) {
+        puts.emplace_back(Put{.namespace_name = name,
+                              .name = fmt::format("{}{}", prefix, puts.size()),
+                              .overwrite = true,
+                              .attributes = {{kWriteAttribute, std::to_string(++write_count_)}}});
+      }
+      return puts;
+    }
+    if (percent < 65) {
+      std::vector<Mutation> mutations{Drop{name, percent < 60 ? prefix : "", is_permanent}};
+      if (!pool_[name].is_deleted && random_.DrawBool(0.4)) {  // It may start a join at once.
+        mutations.push_back(CreatePropertyChange(name));
+      }
+      return mutations;
+    }
+    if (percent < 70) {
+      return {DeleteNamespace{name, std::nullopt, is_permanent}};
+    }
+    if (percent < 76) {
+      return {CreatePropertyChange(name)};
+    }
+    if (percent < 80) {
+      return {Snapshot{name, other_name}};
+    }
+    return {percent < 85 ? Mutation(RenameNamespace{name, other_name})
+                         : ExchangeNamespaces{name, other_name}};
+  }
+
+  Task<bool> CommitCall(SimNode& node, ModelCall& call) {
+    Transaction transaction{call.mutations, std::nullopt, kDropCallTimeout};
+    for (Mutation& mutation : transaction.mutations) {
+      if (auto* put = std::get_if<Put>(&mutation)) {
+        put->upload = *co_await node.StageFiles({{"data", put->attributes.at(kWriteAttribute)}});
+      }
+    }
+    co_await Sleep(node.runtime(), random_.DrawDuration(1ms, 200ms));
+    const Result<Outcome> outcome = co_await node.core().Commit(std::move(transaction));
+    call.outcome = outcome.ok() ? *outcome : Outcome{.message = outcome.status().message()};
+    reporter_.Trace("{} mutations, the first of type {}, in {}: {} {}", call.mutations.size(),
+                    call.mutations.front().index(), GetHomeNamespace(call.mutations),
+                    GetOutcomeName(call.outcome.kind), call.outcome.message);
+    co_return reporter_.Check(outcome.ok() && outcome->kind != OutcomeKind::kUnresolved,
+                              "a transaction has no outcome: {}", call.outcome.message);
+  }
+
+  WritesByName ListWrites(const std::string& namespace_name) {
+    SimNode& node = *random_.DrawElement(nodes_);
+    ListOptions options{.limit = 10'000};
+    options.include_attributes = true;
+    const Result<PartPage> page = node.Run(node.core().ListParts(
+        namespace_name, std::move(options), node.runtime().GetTime() + kDropCallTimeout));
+    WritesByName writes;
+    if (reporter_.Check(page.ok(), "a listing has failed: {}", page.status().message())) {
+      for (const PartInfo& part : page->parts) {
+        writes[part.name] = part.attributes.value().at(kWriteAttribute);
+      }
+    }
+    return writes;
+  }
+
+  ModelPool ReadPool() {
+    ModelPool pool;
+    SimNode& node = *random_.DrawElement(nodes_);
+    for (const auto& [name, table] : pool_) {
+      const auto properties =
+          node.Run(node.core().GetProperties(name, node.runtime().GetTime() + kDropCallTimeout));
+      pool[name] = {ListWrites(name), properties.code() == StatusCode::kNotFound};
+    }
+    return pool;
+  }
+
+  // Returns true if `calls` in this order have their outcomes and lead to `actual`.
+  bool ReplayCalls(std::vector<ModelCall>& calls, bool reads_sources_first,
+                   const ModelPool& actual) const {
+    ModelPool pool = pool_;
+    std::vector<WritesByName> dropped_parts;
+    for (const ModelCall& call : calls) {
+      const std::optional<Drop> drop = FindFirstDrop(call);
+      WritesByName& dropped =
+          dropped_parts.emplace_back(drop ? pool[drop->namespace_name].parts : WritesByName());
+      std::erase_if(dropped,
+                    [&](const auto& entry) { return !entry.first.starts_with(drop->prefix); });
+      ModelPool next = pool;
+      const bool is_valid = std::ranges::all_of(call.mutations, [&](const Mutation& mutation) {
+        return std::visit(ModelMutator{next, reads_sources_first ? pool_ : pool}, mutation);
+      });
+      if (call.outcome.reason == Reason::kUploadLost) {
+        continue;
+      }
+      if (is_valid != (call.outcome.kind == OutcomeKind::kCommitted)) {
+        return false;
+      }
+      if (is_valid) {
+        pool = std::move(next);
+      }
+    }
+    for (size_t index = 0; pool == actual && index < calls.size(); ++index) {
+      calls[index].dropped_parts.insert(dropped_parts[index]);
+    }
+    return pool == actual;
+  }
+
+  // Runs one call, or two concurrent ones.
+  void RunRound(std::vector<ModelCall> calls) {
+    std::vector<Future<bool>> results;
+    for (ModelCall& call : calls) {
+      SimNode& node = *random_.DrawElement(nodes_);
+      pool_.try_emplace(GetHomeNamespace(call.mutations));
+      results.push_back(SpawnFuture(node.tasks(), CommitCall(node, call)));
+    }
+    while (!std::ranges::all_of(results, &Future<bool>::IsReady)) {
+      cluster_.scheduler().RunFor(10ms);
+    }
+    ModelPool actual = ReadPool();
+    bool is_explained = false;
+    for (size_t count = 0; count < calls.size(); ++count) {
+      for (const bool reads_sources_first : {false, true}) {
+        is_explained = ReplayCalls(calls, reads_sources_first, actual) || is_explained;
+      }
+      std::ranges::reverse(calls);
+    }
+    for (const auto& [name, table] : actual) {
+      reporter_.Trace("  {}{}: {}", name, table.is_deleted ? " (deleted)" : "", table.parts);
+    }
+    reporter_.Check(is_explained, "promise 1: no order of the transactions leads to the listings");
+    pool_ = std::move(actual);
+    std::ranges::copy_if(calls, std::back_inserter(undoable_calls_), [](const ModelCall& call) {
+      const std::optional<Drop> drop = FindFirstDrop(call);
+      return drop && !drop->is_permanent && !call.dropped_parts.contains({});
+    });
+  }
+
+  // A flush of a name outside the range of its shard leads to a shadow of that name.
+  void CheckShadows() {
+    for (SimNode* node : nodes_) {
+      const SessionPointer session = node->core().components().own_log.GetSession();
+      for (const auto& [id, shard] :
+           session == nullptr ? std::map<ShardId, ShardLeaderPointer>() : session->shards()) {
+        const pb::ShardMap& map = shard->control().map();
+        for (const std::string& name : std::views::keys(shard->state().part_table().shadows())) {
+          reporter_.Check(
+              IsInternalName(name) || !session->CanAppend(id) ||
+                  GetShardOfName(map, GetCurrentGeneration(map), name) == shard->control().number(),
+              "S116: {} has stored {}, which belongs to another shard",
+              FormatShardName(id.namespace_name()), name);
+        }
+      }
+    }
+  }
+
+  void CheckFiles(const std::string& namespace_name, const WritesByName& writes) {
+    SimNode& node = *random_.DrawElement(nodes_);
+    for (const auto& [name, write] : writes) {
+      const Result<FileMap> files = node.Run(node.Fetch({namespace_name, name}));
+      reporter_.Check(files.ok() && *files == FileMap{{"data", write}},
+                      "promise 4: {}/{} lacks its file: {}", namespace_name, name,
+                      files.status().message());
+    }
+  }
+
+  void CheckUndo(const ModelCall& call) {
+    SimNode& node = *random_.DrawElement(nodes_);
+    const Drop drop = FindFirstDrop(call).value();
+    const std::string target = "undo_" + call.outcome.operation_id.ToString();
+    std::ignore = node.Run(node.core().Commit({{SetProperties{target, {{}, 1, delimiter_}}}}));
+    const auto report = node.Run(RestoreParts(node.runtime(), node.core(), {},
+                                              {.namespace_name = drop.namespace_name,
+                                               .to_namespace = target,
+                                               .before = call.outcome.operation_id,
+                                               .prefix = drop.prefix,
+                                               .keeps_existing = true},
+                                              kNoDeadline, SourceAccess::kWrite));
+    if (reporter_.Check(report.ok(), "S67: the undo of a drop in {} has failed: {}",
+                        drop.namespace_name, report.status().message())) {
+      const WritesByName writes = ListWrites(target);
+      reporter_.Check(call.dropped_parts.contains(writes),
+                      "S67: the undo of a drop in {} has the parts {} instead of {}",
+                      drop.namespace_name, writes, call.dropped_parts);
+      CheckFiles(target, writes);
+    }
+  }
+
+  void CheckFinalState() {
+    cluster_.scheduler().RunFor(40s);  // The purges end, and the idle tables are joined.
+    reporter_.Check(ReadPool() == pool_, "promise 1: the parts of an idle table have changed");
+    for (const auto& [name, table] : pool_) {
+      CheckFiles(name, table.parts);
+    }
+    for (const ModelCall& call : undoable_calls_) {
+      CheckUndo(call);
+    }
+    SimNode& checker = cluster_.StartNode("checker", NodeMode::kTransient);
+    const auto check_pool = [&] { return checker.Run(CheckPool(checker.pool(), 1, {}, 30s)); };
+    Result<FsckReport> report = check_pool();
+    for (int count = 0; count < 2 && IsTransient(report.code()); ++count) {  // It has met a join.
+      report = check_pool();
+    }
+    if (reporter_.Check(report.ok(), "fsck has failed: {}", report.status().message())) {
+      for (const FsckProblem& problem : report->problems) {
+        reporter_.Check(false, "fsck reports {} in an intact pool: {}",
+                        GetProblemName(problem.kind), problem.message);
+      }
+    }
+  }
+
+  RandomSource random_;
+  const std::string delimiter_ = random_.DrawBool(0.5) ? "/" : "";
+  const size_t max_put_count_ = random_.DrawOneOf<size_t>({10, 40, 80});
+  size_t write_count_ = 0;
+  Cluster cluster_;
+  Reporter reporter_;
+  std::vector<SimNode*> nodes_;
+  ModelPool pool_;
+  std::vector<ModelCall> undoable_calls_;
+};
+
+}  // namespace
+
+SeedResult RunDropScenario(uint64_t seed, bool is_tracing) {
+  return DropScenario(seed, is_tracing).Run();
+}
+
+}  // namespace deed::sim

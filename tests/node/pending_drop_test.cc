@@ -1,0 +1,246 @@
+// Deferred drops beside splits, joins and transfers (S37, S116, S152), on virtual time.
+#include "catalog/shard_map.h"
+#include "format/shard_name.h"
+#include "fsck/fsck.h"
+#include "leader/catalog_maintainer.h"
+#include "node/node_components.h"
+#include "service/restore.h"
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Field;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+class PendingDropTest : public ::testing::Test {
+ protected:
+  PendingDropTest() {
+    sim::NodeConfig& config = cluster_.default_config();
+    config.options.collector = {.interval = 1s, .retention = 2s};
+    config.options.max_shard_count = 2;
+    config.options.split_load = 50;
+    config.options.join_delay = 60min;
+    config.tuning.sharding.max_shards_per_server = 8;
+    config.tuning.leader.max_parts_per_change = 5;
+    config.tuning.leader.purge_step_bytes = 1;  // One part for each store write.
+    node_ = &cluster_.StartNode("node");
+  }
+
+  void RunFor(Duration duration) { cluster_.scheduler().RunFor(duration); }
+  uint64_t GetCounter(const std::string& name) { return cluster_.GetCounters()[name]; }
+  OwnLog& GetOwnLog() { return node_->core().components().own_log; }
+
+  ShardLeaderPointer GetShard(const std::string& namespace_name, uint32_t number) {
+    return GetOwnLog().Find(ShardId(GetShardName(namespace_name, number)));
+  }
+
+  // Returns the sorted names. The content of each part is `namespace_name` and its name.
+  std::vector<std::string> InsertParts(const std::string& namespace_name, const std::string& prefix,
+                                       size_t part_count) {
+    std::vector<std::string> names;
+    Transaction transaction;
+    for (size_t index = 0; index < part_count; ++index) {
+      const std::string& name = names.emplace_back(fmt::format("{}{:04}", prefix, index));
+      transaction.mutations.emplace_back(
+          CreatePut(*node_, namespace_name, name, namespace_name + name));
+    }
+    EXPECT_THAT(Commit(*node_, std::move(transaction)), IsCommitted());
+    return names;
+  }
+
+  void FlushShard(const ShardLeaderPointer& shard) {
+    ASSERT_TRUE(
+        node_->Run(GetOwnLog().catalog_maintainer().FlushShard(GetOwnLog().GetSession(), shard))
+            .ok());
+  }
+
+  // Leaves only the parts that the table had.
+  void SplitTable(const std::string& namespace_name) {
+    const uint64_t split_count = GetCounter("shard.splits");
+    for (int count = 0; count < 5000 && GetCounter("shard.splits") == split_count; ++count) {
+      const Remove removal{namespace_name, fmt::format("absent{}", count), std::nullopt, true};
+      std::ignore = SpawnFuture(node_->tasks(), node_->core().Commit({{removal}}));
+      RunFor(2ms);
+    }
+    ASSERT_GT(GetCounter("shard.splits"), split_count);
+    RunFor(1s);
+  }
+
+  void JoinTable(const std::string& namespace_name) {
+    const uint64_t join_count = GetCounter("shard.joins");
+    ASSERT_THAT(Commit(*node_, {{SetProperties{namespace_name, {{}, 1}, std::nullopt, true}}}),
+                IsCommitted());
+    RunFor(5s);
+    ASSERT_GT(GetCounter("shard.joins"), join_count);
+  }
+
+  Status UndoDrop(const Drop& drop, const Outcome& outcome, const std::string& to_namespace) {
+    return node_
+        ->Run(RestoreParts(node_->runtime(), node_->core(), {},
+                           {.namespace_name = drop.namespace_name,
+                            .to_namespace = to_namespace,
+                            .before = outcome.operation_id,
+                            .prefix = drop.prefix,
+                            .keeps_existing = true},
+                           kNoDeadline, SourceAccess::kWrite))
+        .status();
+  }
+
+  std::vector<FsckProblem> FindProblems() {
+    const Result<FsckReport> report = node_->Run(CheckPool(
+        node_->pool(), node_->core().components().settings.member_shard_count(), {}, 30s));
+    EXPECT_TRUE(report.ok()) << report.status().message();
+    return report.ok() ? report->problems : std::vector<FsckProblem>();
+  }
+
+  // Gives a shard of "table" the state in which release 0.5.0 left it after it had flushed dropped
+  // parts with the `names` of other shards, and had then purged them if `is_purged`.
+  void StoreMisplacedParts(uint32_t number, const std::vector<std::string>& names, bool is_purged) {
+    const ShardLeaderPointer shard = GetShard("table", number);
+    const pb::ShardMap& map = shard->control().map();
+    Change addition = shard->CreateChange();
+    Change removal = shard->CreateChange();
+    for (const std::string& name : names) {
+      if (GetShardOfName(map, GetCurrentGeneration(map), name) != number) {
+        pb::Part part;
+        part.set_name(name);
+        part.mutable_version()->set_index(1);
+        removal.removed.push_back(addition.added.emplace_back(SerializePart(part)));
+      }
+    }
+    addition.header.set_is_relocation(true);
+    removal.header.set_is_relocation(true);
+    GetOwnLog().GetSession()->Append({.changes = {std::move(addition)}});
+    FlushShard(shard);
+    if (is_purged) {
+      GetOwnLog().GetSession()->Append({.changes = {std::move(removal)}});
+    }
+  }
+
+  // The other parts of each shard keep a compaction from removing the misplaced entries.
+  std::vector<std::string> CreateTableWithMisplacedShadows() {
+    InsertParts("table", "first", 1);
+    SplitTable("table");
+    const std::vector<std::string> names = InsertParts("table", "p", 20);
+    InsertParts("table", "q", 400);
+    FlushShard(GetShard("table", 1));
+    FlushShard(GetShard("table", 2));
+    for (const uint32_t number : {1, 2}) {
+      StoreMisplacedParts(number, names, /*is_purged=*/true);
+    }
+    FlushShard(GetShard("table", 2));  // Shard 1 keeps its shadows resident.
+    return ListNames(*node_, "table");
+  }
+
+  sim::Cluster cluster_{{.latency = kS3Latency}};
+  sim::SimNode* node_ = nullptr;
+};
+
+TEST_F(PendingDropTest, AJoinKeepsThePartsThatAreBoundAgainAfterASplitDuringTheirPurge) {
+  const std::vector<std::string> names = InsertParts("table", "p", 400);
+  const Drop drop{"table", "p"};
+  const Outcome outcome = Commit(*node_, {{drop}});
+  SplitTable("table");
+  FlushShard(GetShard("table", 0));
+  RunFor(2s);
+  ASSERT_LT(GetCounter("node.parts_purged"), 400);
+  EXPECT_THAT(FindProblems(), IsEmpty());
+  EXPECT_EQ(GetCounter("fsck.misplaced_shadows"), 0);
+  RunFor(2min);
+  ASSERT_TRUE(UndoDrop(drop, outcome, "table").ok());
+  FlushShard(GetShard("table", 1));
+  FlushShard(GetShard("table", 2));
+  JoinTable("table");
+  EXPECT_EQ(ListNames(*node_, "table"), names);
+}
+
+TEST_F(PendingDropTest, AJoinIgnoresTheMisplacedShadowsOfAnEarlierRelease) {
+  const std::vector<std::string> names = CreateTableWithMisplacedShadows();
+  ASSERT_THAT(names, SizeIs(421));
+  EXPECT_THAT(FindProblems(), IsEmpty());
+  EXPECT_EQ(GetCounter("fsck.misplaced_shadows"), 20);
+  JoinTable("table");
+  EXPECT_EQ(ListNames(*node_, "table"), names);
+  EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
+TEST_F(PendingDropTest, AJoinIgnoresTheMisplacedShadowsOfTheRoot) {
+  InsertParts("table", "first", 1);
+  SplitTable("table");
+  const std::vector<std::string> names = InsertParts("table", "p", 20);
+  FlushShard(GetShard("table", 1));
+  FlushShard(GetShard("table", 2));
+  StoreMisplacedParts(0, names, /*is_purged=*/true);
+  GetShard("table", 0)->catalog_work().is_flushing = true;  // No compaction removes the entries.
+  JoinTable("table");
+  EXPECT_THAT(ListNames(*node_, "table"), SizeIs(21));
+}
+
+TEST_F(PendingDropTest, AnExchangeBringsNoMisplacedPartOfAnEarlierReleaseBack) {
+  InsertParts("other", "first", 1);
+  SplitTable("other");
+  std::vector<std::string> names = CreateTableWithMisplacedShadows();
+  Transaction removals;
+  std::erase_if(names, [&](const std::string& name) {
+    return name.starts_with('p') && (removals.mutations.emplace_back(Remove{"table", name}), true);
+  });
+  ASSERT_THAT(Commit(*node_, std::move(removals)), IsCommitted());
+  ASSERT_THAT(Commit(*node_, {{ExchangeNamespaces{"table", "other"}}}), IsCommitted());
+  EXPECT_EQ(ListNames(*node_, "other"), names);
+  EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
+TEST_F(PendingDropTest, AMisplacedPartIsReportedAndAJoinOmitsIt) {
+  InsertParts("table", "first", 1);
+  SplitTable("table");
+  const std::vector<std::string> names = InsertParts("table", "p", 20);
+  StoreMisplacedParts(1, names, /*is_purged=*/false);
+  EXPECT_THAT(FindProblems(),
+              ElementsAre(Field(&FsckProblem::kind, FsckProblemKind::kMisplacedPart)));
+  const Outcome snapshot =
+      Commit(*node_, {{Drop{"table", "none"}, Snapshot{"table", "copy"}}, std::nullopt, 2s});
+  EXPECT_THAT(snapshot.message, ::testing::HasSubstr("run deed fsck"));
+  JoinTable("table");
+  EXPECT_THAT(FindProblems(), IsEmpty());
+  EXPECT_THAT(ListNames(*node_, "table"), SizeIs(21));
+}
+
+TEST_F(PendingDropTest, ARenameThatWaitsForTheDeletionOfItsTargetKeepsTheUndo) {
+  for (int index = 0; index < 8; ++index) {
+    const std::string source = fmt::format("source{}", index);
+    const std::string target = fmt::format("target{}", index);
+    InsertParts(source, "p", 1);
+    const std::vector<std::string> names = InsertParts(target, "p", 50);
+    FlushShard(GetShard(target, 0));
+    const auto deletion =
+        SpawnFuture(node_->tasks(), node_->core().Commit({{DeleteNamespace{target}}}));
+    RunFor(index * 20ms);
+    std::ignore = Commit(*node_, {{RenameNamespace{source, target}}});
+    RunFor(20s);
+    ASSERT_TRUE(UndoDrop({target}, ExpectOutcome(deletion.Get()), "undo_" + target).ok());
+    EXPECT_EQ(ListNames(*node_, "undo_" + target), names);
+  }
+}
+
+TEST_F(PendingDropTest, NoUndoIncludesThePartsOfAPermanentDrop) {
+  InsertParts("table", "secret/", 1);
+  InsertParts("table", "public/", 1);
+  const Drop permanent_drop{"table", "secret/", /*is_permanent=*/true};
+  for (const Mutation& plain : {Mutation(DeleteNamespace{"table"}), Mutation(Drop{"table", "s"})}) {
+    EXPECT_EQ(node_->Run(node_->core().Commit({{permanent_drop, plain}})).code(),
+              StatusCode::kInvalidArgument);
+  }
+  EXPECT_THAT(ListNames(*node_, "table"), SizeIs(2));
+  const Outcome outcome =
+      Commit(*node_, {{Drop{"table", "", /*is_permanent=*/true}, DeleteNamespace{"table"}}});
+  ASSERT_THAT(outcome, IsCommitted());
+  RunFor(30s);
+  EXPECT_FALSE(UndoDrop({"table"}, outcome, "undo").ok());
+  EXPECT_EQ(GetCounter("view.retained_parts"), 0);
+}
+
+}  // namespace
+}  // namespace deed
