@@ -193,7 +193,6 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   if (options.mode == NodeMode::kServer) {
     DEED_CO_RETURN_IF_ERROR((co_await components_->own_log.WaitForSession(deadline)).status());
     co_await components_->placement_service.Start();
-    components_->resharding.Spawn(components_->resharder.Run());
     components_->resharding.Spawn(components_->cut_publisher.Run());
     components_->resharding.Spawn(components_->clock_monitor.Run());
     components_->resharding.Spawn(ExpireParts(components_->pool, components_->own_log));
@@ -204,6 +203,7 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   }
   if (options.mode != NodeMode::kReadOnly) {
     NodeComponents& node = *components_;
+    node.resharding.Spawn(node.resharder.Run());
     RepackTuning tuning = node.tuning.repack;
     tuning.saves_space = node.collector != nullptr;
     node.repacker.Spawn(RunRepacker(node.pool, tuning, options.collector, node.own_log, node.epochs,

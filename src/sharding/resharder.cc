@@ -166,6 +166,9 @@ std::optional<ShardPlan> Resharder::ChoosePlan(ShardLeader& shard, ShardLoad loa
                      .leader_capacity = map.leader_capacity(),
                      .reason = "the properties limit its shards"};
   }
+  if (options_.mode != NodeMode::kServer) {  // It knows neither the load nor the other nodes.
+    return std::nullopt;
+  }
   if (const std::optional<ShardPlan> plan = is_first ? TakeProposedPlan(shard) : std::nullopt) {
     return plan;
   }

@@ -13,6 +13,7 @@ namespace deed {
 
 // Splits and joins the namespaces whose first shard this node leads, as their ShardPolicy says.
 // Any other shard proposes a split to the first one, since shard keys may load it far more.
+// A transient node only joins the namespaces whose properties limit their shards.
 class Resharder {
  public:
   Resharder(const CommitTry::Dependencies& dependencies, const ShardingTuning& tuning,
