@@ -102,6 +102,10 @@ class BackupScenario {
     config.options.split_load = 1;
     config.tuning.sharding = {.load_interval = 900ms, .max_shards_per_server = 2};
     config.tuning.collector.unreachable_seal_delay = 1s;
+    destination_config_ = config;
+    if (random_.DrawBool(0.3)) {
+      destination_config_.tuning.leader.max_snapshot_memory_bytes = random_.DrawSize(1, 50'000);
+    }
   }
 
   void RunRandomStep() {
@@ -440,10 +444,11 @@ class BackupScenario {
   ModelServer destination_server_{cluster_.runtime(), destination_store_options_};
   ZonalBuckets destination_buckets_{cluster_.runtime(), destination_store_options_};
   Network destination_network_{scheduler_};
+  NodeConfig destination_config_;
   const PoolEnvironment source_{cluster_.server(), cluster_.zonal_buckets(), cluster_.network(),
                                 cluster_.default_config()};
   const PoolEnvironment destination_{destination_server_, destination_buckets_,
-                                     destination_network_, cluster_.default_config()};
+                                     destination_network_, destination_config_};
   Reporter reporter_;
   BackupWorkload workload_{scheduler_, random_, reporter_};
   BackupOracle oracle_{workload_, reporter_};

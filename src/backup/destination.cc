@@ -19,7 +19,6 @@
 namespace deed {
 namespace {
 
-constexpr const char* kAssemblyPrefix = ".deed-backup/";
 constexpr const char* kReportName = "completed";
 // The report of a run that has switched, or enabled its transactions, and has not completed.
 constexpr const char* kSwitchedReportName = "switched";
@@ -104,6 +103,10 @@ Task<Result<std::string>> ReadReportOfContent(const NodeClient& pool) {
       const std::string report,
       co_await pool.ReadFileOrEmpty(kBackupNamespace, kSwitchedReportName, kReportPath));
   co_return report.empty() ? co_await ReadStoredReport(pool) : report;
+}
+
+Status RequireCommitted(const Result<Outcome>& outcome) {
+  return CheckCommitted(outcome, StatusCode::kPreconditionFailed);
 }
 
 Result<std::string> GetBoundVersion(const Result<Outcome>& outcome) {
@@ -286,14 +289,28 @@ Task<Result<Put>> Destination::CreateRecord(std::string name, std::string path,
 
 Task<Status> Destination::CommitFenced(std::vector<Mutation> mutations,
                                        std::optional<OperationId> operation_id) const {
+  co_return RequireCommitted(co_await TryCommitFenced(std::move(mutations), operation_id));
+}
+
+Task<Result<Outcome>> Destination::TryCommitFenced(std::vector<Mutation> mutations,
+                                                   std::optional<OperationId> operation_id) const {
   DEED_CHECK(!claim_version_.empty());
   mutations.insert(mutations.begin(), Require{kBackupNamespace, kClaimName, claim_version_});
-  const Result<Outcome> outcome = co_await pool_.Commit(std::move(mutations), operation_id);
+  Result<Outcome> outcome = co_await pool_.Commit(std::move(mutations), operation_id);
   if (outcome.ok() && outcome->mutation_index == 0) {
     pool_.runtime().Count<"backup.fenced_commits">();
     co_return MakeLostClaimError();
   }
-  co_return CheckCommitted(outcome, StatusCode::kPreconditionFailed);
+  if (outcome.ok() && outcome->mutation_index) {
+    --*outcome->mutation_index;
+  }
+  co_return outcome;
+}
+
+Task<Status> Destination::ClearAssembly(std::string namespace_name) const {
+  const Status status = co_await pool_.VisitParts(namespace_name, {}, CheckBackupOwner);
+  co_return status.ok() ? co_await CommitFenced({Drop{namespace_name, "", /*is_permanent=*/true}})
+                        : AddContext(status, "namespace " + QuoteText(namespace_name));
 }
 
 // Nothing renews the view, so its lease ends it.
@@ -348,7 +365,7 @@ Task<Status> Destination::RemoveAssembledStates() const {
   DEED_CO_ASSIGN_OR_RETURN(const auto assembly_names,
                            co_await pool_.ListNamespaces(kAssemblyPrefix));
   for (const std::string& name : assembly_names) {
-    DEED_CO_RETURN_IF_ERROR(co_await CommitFenced({Drop{name, "", /*is_permanent=*/true}}));
+    DEED_CO_RETURN_IF_ERROR(co_await ClearAssembly(name));
   }
   co_return Status();
 }

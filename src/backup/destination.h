@@ -40,6 +40,9 @@ Task<Result<std::string>> ReadStoredReport(const NodeClient& pool);
 // Likewise for the run whose state the pool has once its stored transactions are committed.
 Task<Result<std::string>> ReadReportOfContent(const NodeClient& pool);
 
+// Fails with kPreconditionFailed if the destination has refused the transaction.
+Status RequireCommitted(const Result<Outcome>& outcome);
+
 // Returns the version of the only name that the transaction has bound. A refusal is transient.
 Result<std::string> GetBoundVersion(const Result<Outcome>& outcome);
 
@@ -84,6 +87,14 @@ class Destination {
   // Fails with kPreconditionFailed if it is refused, as it is after a later run's Claim.
   Task<Status> CommitFenced(std::vector<Mutation> mutations,
                             std::optional<OperationId> operation_id = std::nullopt) const;
+  // The same, but returns the outcome of a refusal for any other reason than a later claim.
+  Task<Result<Outcome>> TryCommitFenced(
+      std::vector<Mutation> mutations,
+      std::optional<OperationId> operation_id = std::nullopt) const;
+
+  // Drops the parts of a namespace of GetAssemblyNamespace. Fails if an exchange has moved the part
+  // of another writer there.
+  Task<Status> ClearAssembly(std::string namespace_name) const;
 
   // Keeps the current state of a user's namespace restorable for the undo period. Call it before
   // the switch of that namespace, which may follow a mistaken drop in the source.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string_view>
@@ -146,7 +147,7 @@ class NamespacePlanner {
         ComputeVersionDigest(view_.namespace_name, plan_.has_import_markers ? PartInfo() : info);
     plan_.size_bytes += info.size;
     if (stored != nullptr && (plan_.has_import_markers || IsRecordedCopy(*stored, info, digest))) {
-      plan_.kept_parts.push_back({std::move(digest), stored->operation_id});
+      plan_.kept_parts.push_back({stored->name, std::move(digest), stored->operation_id});
       return;
     }
     plan_.added_parts.push_back(
@@ -158,7 +159,7 @@ class NamespacePlanner {
     if (IsSelected(stored.name)) {
       plan_.removed_parts.push_back({stored.name, stored.version});
     } else {
-      plan_.kept_parts.push_back({.version_digest = "", .operation_id = stored.operation_id});
+      plan_.kept_parts.push_back({stored.name, /*version_digest=*/"", stored.operation_id});
     }
   }
 
@@ -241,6 +242,29 @@ Task<Result<Put>> CreateVersionRecord(const Destination& destination, const Name
   }
   return destination.CreateRecord(kRecordPrefix + plan.namespace_name, kRecordPath,
                                   std::move(entries));
+}
+
+// Only the run with the claim binds names there, so each copy is the planned one if this commits.
+Task<Status> RewriteVersionRecord(const Destination& destination, const NamespacePlan& plan) {
+  std::map<std::string_view, const std::string*> version_digests;
+  for (const KeptPart& part : plan.kept_parts) {
+    version_digests.emplace(part.name, &part.version_digest);
+  }
+  for (const AddedPart& part : plan.added_parts) {
+    version_digests.emplace(part.name, &part.version_digest);
+  }
+  std::string entries;
+  const auto add_entry = [&](const PartInfo& info) {
+    if (const auto digest = version_digests.find(info.name); digest != version_digests.end()) {
+      entries += ComputeRecordEntry(*digest->second, info.operation_id);
+    }
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      (co_await VisitStoredParts(destination.pool(), plan.namespace_name, add_entry)).status());
+  DEED_CO_ASSIGN_OR_RETURN(const Put record,
+                           co_await destination.CreateRecord(kRecordPrefix + plan.namespace_name,
+                                                             kRecordPath, std::move(entries)));
+  co_return co_await destination.CommitFenced({record});
 }
 
 }  // namespace deed

@@ -46,6 +46,7 @@ struct AddedPart : ListedPart {
 
 // A part of the previous backup that is the copy of the view's version.
 struct KeptPart {
+  std::string name;
   std::string version_digest;
   OperationId operation_id;  // It has bound the copy.
 };
@@ -96,5 +97,8 @@ Task<Status> CheckSnapshotOfPlan(const NodeClient& destination, const NamespaceP
 // operation binds all parts anew.
 Task<Result<Put>> CreateVersionRecord(const Destination& destination, const NamespacePlan& plan,
                                       const OperationId& operation_id, bool rebinds_kept_parts);
+
+// Replaces that record after other operations have made the changes of `plan`.
+Task<Status> RewriteVersionRecord(const Destination& destination, const NamespacePlan& plan);
 
 }  // namespace deed

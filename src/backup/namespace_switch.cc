@@ -9,8 +9,10 @@
 
 #include "backup/parallel_jobs.h"
 #include "backup/pending_switches.h"
+#include "backup/switch_commit.h"
 #include "base/errors.h"
 #include "base/names.h"
+#include "routing/writes/operation_validation.h"
 
 namespace deed {
 namespace {
@@ -103,11 +105,10 @@ Task<Result<Batch>> AssembleState(const Destination& destination, const Namespac
     co_return swap;
   }
   const std::string assembly_name = GetAssemblyNamespace(plan.namespace_name);
-  DEED_CO_RETURN_IF_ERROR(
-      co_await destination.CommitFenced({Drop{assembly_name, "", /*is_permanent=*/true}}));
+  DEED_CO_RETURN_IF_ERROR(co_await destination.ClearAssembly(assembly_name));
   if (!plan.kept_parts.empty()) {
     DEED_CO_RETURN_IF_ERROR(
-        co_await destination.CommitFenced({Snapshot{plan.namespace_name, assembly_name}}));
+        co_await CopyNamespace(destination, {plan.namespace_name, assembly_name}));
     DEED_CO_RETURN_IF_ERROR(co_await CheckSnapshotOfPlan(destination.pool(), plan, assembly_name));
   }
   for (Batch& batch : CreateChanges(plan, assembly_name, limits)) {
@@ -168,6 +169,17 @@ Task<Result<std::vector<Batch>>> PrepareSwitches(const Destination& destination,
   co_return batches;
 }
 
+// Returns true unless CommitSwitchMutations may change the namespaces in several steps.
+bool IsSingleStep(const Batch& batch) {
+  const auto get_delimiter = [](const std::optional<NamespaceProperties>& properties) {
+    return properties.value_or(NamespaceProperties()).shard_key_delimiter;
+  };
+  return std::ranges::all_of(batch.plans, [&](const NamespacePlan* plan) {
+    return get_delimiter(plan->properties) == get_delimiter(plan->stored_properties) &&
+           (!batch.has_snapshot || MayHaveProperties(plan->namespace_name));
+  });
+}
+
 Task<Status> CommitSwitch(const Destination& destination, Batch batch) {
   for (const NamespacePlan* plan : batch.plans) {
     DEED_CO_RETURN_IF_ERROR(co_await CheckPlanIsCurrent(destination.pool(), *plan));
@@ -180,8 +192,14 @@ Task<Status> CommitSwitch(const Destination& destination, Batch batch) {
           co_await CreateVersionRecord(destination, *plan, operation_id, batch.has_snapshot));
     }
   }
-  DEED_CO_RETURN_IF_ERROR(
-      co_await destination.CommitFenced(std::move(batch.mutations), operation_id));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const bool has_planned_id,
+      co_await CommitSwitchMutations(destination, std::move(batch.mutations), operation_id));
+  for (const NamespacePlan* plan : batch.plans) {
+    if (!has_planned_id && !plan->has_import_markers) {
+      DEED_CO_RETURN_IF_ERROR(co_await RewriteVersionRecord(destination, *plan));
+    }
+  }
   destination.pool().runtime().Count<"backup.committed_switches">();
   co_return Status();
 }
@@ -209,7 +227,7 @@ Task<Status> SwitchNamespaces(const Destination& destination,
   DEED_CO_ASSIGN_OR_RETURN(Put report_put,
                            co_await destination.CreateSwitchedReport(std::move(report)));
   DEED_CHECK(!batches.empty());
-  const bool is_atomic = batches.size() == 1;
+  const bool is_atomic = batches.size() == 1 && IsSingleStep(batches.front());
   if (is_atomic) {
     batches.front().mutations.emplace_back(std::move(report_put));
   } else {

@@ -5,6 +5,7 @@
 #include <utility>
 #include <variant>
 
+#include "backup/switch_commit.h"
 #include "base/errors.h"
 #include "base/names.h"
 #include "server/property_json.h"
@@ -107,7 +108,9 @@ Task<Status> CommitPendingSwitch(const Destination& destination, const std::stri
   }
   DEED_CO_RETURN_IF_ERROR(co_await RetainRemovedParts(destination, mutations));
   pool.runtime().Count<"backup.replayed_switches">();
-  const Status status = co_await destination.CommitFenced(std::move(mutations));
+  const Status status =
+      (co_await CommitSwitchMutations(destination, std::move(mutations), pool.CreateOperationId()))
+          .status();
   if (status.code() != StatusCode::kPreconditionFailed) {
     co_return status;
   }

@@ -191,6 +191,12 @@ Task<Result<std::string>> PartImporter::FindDifference(const PlainPart& part,
   if (part.GetSize() != stored.info.size) {
     co_return fmt::format("{} bytes instead of {}", stored.info.size, part.GetSize());
   }
+  if (part.has_chunks && part.ttl_ms != stored.info.ttl_ms) {  // Only an export has a TTL.
+    co_return fmt::format("ttl_ms {} instead of {}", stored.info.ttl_ms, part.ttl_ms);
+  }
+  if (options_.overwrites && part.sequence != 0 && part.sequence != stored.info.sequence) {
+    co_return std::string("its sequence differs");
+  }
   std::vector<PlainFile> expected = DescribePlainPart(stored).files;
   if (part.is_file && !part.has_chunks && expected.size() == 1) {
     expected.front().path = part.files.front().path;  // An object's file may have any path.

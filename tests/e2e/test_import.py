@@ -292,3 +292,18 @@ def test_shares_continue_after_a_kill_under_load(start_cluster, source):
     assert get_counts(run_json(cluster, *arguments, "1/1", env=source.env)) == (0, len(parts), 0)
     assert source.count_gets() == initial_count
     cluster.run_deed("fsck", "--verify-data")
+
+
+def test_import_replaces_a_part_whose_export_has_lost_its_ttl(start_cluster, tmp_path):
+    source = start_cluster(1, "--in-memory")
+    node = source.nodes[0]
+    for name, fields in {"first": {"ttl_ms": 3_600_000}, "second": {"overwrite": True}}.items():
+        put = {"type": "put", "namespace": "t", "name": "p"} | fields
+        node.commit(put | {"upload_id": node.stage("t", {"f": b"rows"})}).expect(200)
+        source.run_deed("export", "t", write_directory(tmp_path / name, {}))
+    source.run_deed("import", "copy", tmp_path / "first")
+    result = source.run_deed("import", "copy", tmp_path / "second", exit_code=1)
+    assert b"ttl_ms 3600000 instead of 0" in result.stderr
+    source.run_deed("import", "copy", tmp_path / "second", "--overwrite")
+    original, copy = (node.resolve(name, "p").expect(200).json for name in ("t", "copy"))
+    assert not copy.get("ttl_ms") and copy["sequence"] == original["sequence"]

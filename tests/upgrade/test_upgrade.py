@@ -188,7 +188,7 @@ def test_commands_without_a_log_change_nothing(start_node, previous_deed, enviro
     for command in [("gc", "pause"), ("fsck", "--rebuild-index"), ("repair",)]:
         result = run_deed(*command, env=environment, exit_code=None)
         assert result.returncode != 0
-        assert b"format version below 4" in result.stderr
+        assert b"format version below 5" in result.stderr
     assert read_objects() == objects
 
 

@@ -50,7 +50,7 @@ Status ValidateAttributes(const auto& message, size_t max_byte_count) {
 }
 
 Status CheckMayHaveProperties(const std::string& namespace_name) {
-  if (IsInternalNamespace(namespace_name) || IsMarkerNamespace(namespace_name)) {
+  if (!MayHaveProperties(namespace_name)) {
     return MakeError(
         StatusCode::kInvalidArgument,
         "namespace {} is internal; it has no properties and cannot be deleted or renamed",
@@ -112,6 +112,11 @@ Status ValidateSpan(const pb::Span& span, size_t payload_size) {
 }
 
 }  // namespace
+
+bool MayHaveProperties(std::string_view namespace_name) {
+  return namespace_name.starts_with(kAssemblyPrefix) ||
+         (!IsInternalNamespace(namespace_name) && !IsMarkerNamespace(namespace_name));
+}
 
 Status ValidateMutation(const pb::Mutation& mutation) {
   DEED_RETURN_IF_ERROR(CheckKeepsDeletionMarkers(mutation));

@@ -8,6 +8,12 @@
 
 namespace deed {
 
+// Of the namespaces in which a backup builds the next state of a table.
+inline constexpr const char* kAssemblyPrefix = ".deed-backup/";
+
+// Returns false for the internal namespaces, which can neither be deleted nor transferred either.
+bool MayHaveProperties(std::string_view namespace_name);
+
 // Fails if a field is malformed or exceeds its limit.
 Status ValidateMutation(const pb::Mutation& mutation);
 

@@ -1,0 +1,22 @@
+// Commits the transactions of a switch whatever the shards and the memory of the destination's
+// leaders, since a refusal would leave an enabled update divided.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "backup/destination.h"
+
+namespace deed {
+
+// Has the effect of a snapshot, in several transactions if one needs too much memory.
+Task<Status> CopyNamespace(const Destination& destination, Snapshot snapshot);
+
+// Commits `mutations` as `operation_id`, and returns true. If their snapshot needs too much memory,
+// or a split table gets another delimiter, it commits others with that effect, and returns false.
+// An interruption can then leave a table with `max_shards` 1, or an internal namespace incomplete,
+// so such a switch must be stored and enabled.
+Task<Result<bool>> CommitSwitchMutations(const Destination& destination,
+                                         std::vector<Mutation> mutations, OperationId operation_id);
+
+}  // namespace deed

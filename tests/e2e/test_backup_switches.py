@@ -1,0 +1,75 @@
+"""An update completes whatever the shards and the memory of the backup's leaders."""
+
+import contextlib
+import os
+
+import pytest
+from backups import Backup, list_manifest_ids
+from harness import format_path, run_node, wait_until
+from migration import publish_parts, run_json
+
+
+@pytest.fixture
+def source(start_cluster):
+    return start_cluster(1, "--in-memory")
+
+
+@pytest.fixture
+def backup(start_cluster, tmp_path):
+    return Backup(start_cluster(1, "--in-memory"), tmp_path / "node.log")
+
+
+def run_backup_node(backup, server_id, *options):
+    arguments = ("--server-id", server_id, "--listen", "127.0.0.1:0", *backup.options, *options)
+    log_path = backup.log_path.with_name(f"{server_id}.log")
+    return run_node(log_path, *arguments, env=backup.store.env)
+
+
+def lead_table(node):
+    """A refused write makes `node` the leader, and changes no part."""
+    node.commit({"type": "remove", "namespace": "t", "name": "absent"}).expect(412)
+
+
+@pytest.mark.parametrize("keeps_nodes", [False, True])
+def test_split_table_gets_another_delimiter(source, backup, keeps_nodes):
+    publish_parts(source.nodes[0], "t", {f"key/{index}": {} for index in range(8)})
+    run_json(source, *backup.command)
+    with contextlib.ExitStack() as stack:
+        nodes = [
+            stack.enter_context(run_backup_node(backup, name, "--split-load", 2)) for name in "ab"
+        ]
+
+        def is_split_after_load():
+            for node in nodes:
+                lead_table(node)
+            return any(node.get_status()["counters"]["shard.splits"] for node in nodes)
+
+        wait_until(is_split_after_load)
+        if not keeps_nodes:
+            stack.close()
+        properties = {"attributes": {"schema": "2"}, "max_shards": 4, "shard_key_delimiter": "/"}
+        mutation = {"type": "set_properties", "namespace": "t"} | properties
+        source.nodes[0].commit(mutation).expect(200)
+        publish_parts(source.nodes[0], "t", {"key/new": {}})
+        run_json(source, *backup.command)
+    assert run_json(source, *backup.command)["copied_parts"] == 0
+    backup.run_deed("recover")
+    assert properties.items() <= run_json(backup, "properties", "t").items()
+    assert list_manifest_ids(backup, "t") == list_manifest_ids(source, "t")
+
+
+def test_update_exceeds_the_snapshot_memory_of_its_leader(source, backup):
+    writer = source.nodes[0]
+    publish_parts(writer, "t", {"kept": {"f": b"1"}, "removed": {}})
+    run_json(source, *backup.command)
+    with run_backup_node(backup, "small", "--memory-limit", "256MiB") as node:
+        lead_table(node)
+        writer.request("DELETE", format_path("t", "parts", "removed")).expect(200)
+        put = {"type": "put", "namespace": "t", "empty": True}
+        for batch in range(16):
+            put["attributes"] = {"columns": os.urandom(1000).hex()}
+            writer.commit(*(put | {"name": f"{batch}_{row}"} for row in range(1000))).expect(200)
+        run_json(source, *backup.command)
+        assert run_json(source, *backup.command)["copied_parts"] == 0
+    backup.run_deed("recover")
+    assert list_manifest_ids(backup, "t") == list_manifest_ids(source, "t")
