@@ -33,7 +33,8 @@ HttpRequestHead CreateReadRequest(const PartRequest& part, const std::string& su
     AddParameter("version", *part.version, head);
   } else if (!part.revision.empty()) {  // A download continues with the version of its first reply.
     AddParameter("revision", part.revision, head);
-  } else if (!part.min_revision.empty()) {
+  }
+  if (!part.min_revision.empty()) {
     AddParameter("min_revision", part.min_revision, head);
   }
   return head;

@@ -8,6 +8,7 @@
 #include <boost/locale/utf.hpp>
 
 #include "base/bytes.h"
+#include "base/control_characters.h"
 #include "base/errors.h"
 #include "deed/limits.h"
 
@@ -57,7 +58,8 @@ std::string QuoteText(std::string_view text) {
   const std::string_view prefix = text.substr(0, kMaxQuotedBytes);
   const std::string escaped = IsValidUtf8(prefix) ? absl::Utf8SafeCHexEscape(ToAbslView(prefix))
                                                   : absl::CHexEscape(ToAbslView(prefix));
-  return absl::StrCat("\"", escaped, prefix.size() < text.size() ? "...\"" : "\"");
+  return absl::StrCat("\"", EscapeUnicodeControls(escaped),
+                      prefix.size() < text.size() ? "...\"" : "\"");
 }
 
 }  // namespace deed

@@ -12,6 +12,7 @@
 #include "base/names.h"
 #include "cli/client.h"
 #include "cli/commands.h"
+#include "cli/option_validators.h"
 #include "deed/limits.h"
 
 namespace deed {
@@ -155,8 +156,8 @@ void AddUsageCommand(Program& program) {
   CLI::App& command = program.AddCommand(
       "du", "Show the parts and bytes of namespaces, and the bytes of the pool",
       [arguments](const CommonOptions& options) { return PrintUsage(options, *arguments); });
-  CLI::Option* names =
-      command.add_option("NAMESPACE", arguments->namespace_names, "Namespaces (default: all)");
+  CLI::Option* names = TakeLiteralArguments(
+      command.add_option("NAMESPACE", arguments->namespace_names, "Namespaces (default: all)"));
   command.add_option("--prefix", arguments->prefix, "Only namespaces that start with this")
       ->excludes(names);
 }

@@ -11,6 +11,7 @@
 #include "cli/commands.h"
 #include "cli/evidence_check.h"
 #include "cli/file_io.h"
+#include "cli/option_validators.h"
 #include "cli/signal_report.h"
 #include "cli/undo_report.h"
 #include "deed/limits.h"
@@ -266,7 +267,8 @@ void AddMutationCommands(Program& program) {
   publish.AddPartName();
   publish.AddField("DIRECTORY", "directory", "The part's files");
   publish.AddFlag("--overwrite", "overwrite", "Replace any current version");
-  publish.AddField<uint64_t>("--ttl-ms", "ttl_ms", "Have a server remove the part after this time");
+  publish.AddField<uint64_t>("--ttl-ms", "ttl_ms", "Have a server remove the part after this time")
+      ->transform(RequireInteger());
 
   MutationCommand(program, "rename", "rename", "Move a part to a new name").AddDestination();
 
@@ -287,7 +289,8 @@ void AddMutationCommands(Program& program) {
   MutationCommand set(program, "set-properties", "set_properties",
                       "Replace all properties of a namespace");
   set.AddAttributes();
-  set.AddField<uint64_t>("--max-shards", "max_shards", "Limit the shards of the namespace");
+  set.AddField<uint64_t>("--max-shards", "max_shards", "Limit the shards of the namespace")
+      ->transform(RequireInteger());
   set.AddField("--shard-key-delimiter", "shard_key_delimiter",
                "Keep the names that are equal up to this text in one shard");
   set.AddField("--if-version", "if_version", "Require this current version of the properties");

@@ -49,4 +49,14 @@ inline CLI::Validator RequireNonEmpty() {
   return {[](const std::string& text) { return text.empty() ? "must not be empty" : ""; }, ""};
 }
 
+// Makes `positional`, a vector, take all further arguments as they are. By default, CLI11 splits an
+// argument of the form "[a,b]".
+inline CLI::Option* TakeLiteralArguments(CLI::Option* positional) {
+  return positional
+      ->expected(CLI::detail::expected_max_vector_size, CLI::detail::expected_max_vector_size)
+      ->allow_extra_args(false)
+      ->take_all()
+      ->option_text("TEXT ...");
+}
+
 }  // namespace deed

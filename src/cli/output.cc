@@ -9,6 +9,7 @@
 #include <bit>
 #include <cstdio>
 
+#include "base/control_characters.h"
 #include "cli/signal_report.h"
 #include "server/error_encoding.h"
 
@@ -54,15 +55,16 @@ std::string FormatFields(const Json& object) {
 }
 
 std::string FormatValue(const Json& value) {
-  if (value.is_string() &&
-      std::ranges::none_of(value.get_ref<const std::string&>(), absl::ascii_iscntrl)) {
-    return value.get<std::string>();
+  if (const auto* text = value.get_ptr<const std::string*>();
+      text != nullptr && std::ranges::none_of(*text, absl::ascii_iscntrl) &&
+      EscapeUnicodeControls(*text) == *text) {
+    return *text;
   }
-  return FormatCompactJson(value);
+  return EscapeUnicodeControls(FormatCompactJson(value));
 }
 
 std::string FormatAttributeColumn(const Json& part) {
-  return part.contains("attributes") ? '\t' + FormatCompactJson(part["attributes"]) : "";
+  return part.contains("attributes") ? '\t' + FormatValue(part["attributes"]) : "";
 }
 
 std::string FormatTable(const std::vector<std::vector<std::string>>& rows) {

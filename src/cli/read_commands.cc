@@ -10,6 +10,7 @@
 #include "cli/client.h"
 #include "cli/commands.h"
 #include "cli/directory_writer.h"
+#include "cli/option_validators.h"
 #include "deed/limits.h"
 #include "runtime/termination_signals.h"
 
@@ -230,8 +231,9 @@ void AddReadCommands(Program& program) {
   AddBytesOption(cat, "--length", arguments->range.length, "Most bytes to write", /*min_bytes=*/1)
       ->default_str("");
 
-  AddReadCommand(program, "resolve", "Show a part's version, owner and files", arguments, PrintPart)
-      .add_option("NAMES", arguments->further_names, "Further part names");
+  CLI::App& resolve = AddReadCommand(program, "resolve", "Show a part's version, owner and files",
+                                     arguments, PrintPart);
+  TakeLiteralArguments(resolve.add_option("NAMES", arguments->further_names, "Further part names"));
   AddListCommand(program);
   AddPropertiesCommand(program);
 }

@@ -7,6 +7,7 @@
 #include "cli/client.h"
 #include "cli/commands.h"
 #include "cli/file_io.h"
+#include "cli/option_validators.h"
 #include "deed/limits.h"
 
 namespace deed {
@@ -106,7 +107,8 @@ void AddScanCommand(Program& program) {
       "scan", "Write files of every part to standard output",
       [arguments](const CommonOptions& options) { return ScanParts(options, *arguments); });
   command.add_option("NAMESPACE", arguments->namespace_name, "Namespace")->required();
-  command.add_option("PATH", arguments->paths, "Files within each part")->required();
+  TakeLiteralArguments(command.add_option("PATH", arguments->paths, "Files within each part"))
+      ->required();
   command.add_option("--prefix", arguments->page.prefix, "Only parts with this prefix");
   AddTextOption(command, "--revision", arguments->page.revision, "REVISION",
                 "Read the instant of an earlier listing");

@@ -23,7 +23,7 @@ Task<Status> CompareParts(NodeCore& core, const RestoreRequest& request,
   ResolveRequest sources{request.namespace_name, {}, request.timeout};
   ResolveRequest targets{request.to_namespace, {}, request.timeout};
   for (const auto& [source, target] : pairs) {
-    if (source.manifest_id != target.manifest_id) {
+    if (source.manifest_id != target.manifest_id || source.ttl_ms != target.ttl_ms) {
       co_return MakeOtherPartError(request, target.name);
     }
     if (request.namespace_name != request.to_namespace || source.version != target.version) {

@@ -8,6 +8,8 @@ from harness import create_operation_id, run_deed, write_directory
 NUMERIC_OPTIONS = {
     "ls": "--timeout --page-size",
     "cat t p f": "--offset --length",
+    "publish t p d": "--ttl-ms",
+    "set-properties t": "--max-shards",
     "gc run": "--retention --rounds --max-duration",
     "gc erase": "--retention --max-duration",
     "fsck": "--max-objects-per-pass",
@@ -60,3 +62,28 @@ def test_only_publish_creates_a_missing_pool(cluster, namespace, tmp_path):
         assert b"the pool does not exist" in result.stderr, result
     cluster.run_deed("publish", "t", "p", directory, *pool)
     cluster.run_deed("drop", "t", *pool)
+
+
+def test_brackets_are_part_of_a_name(cluster, namespace):
+    for name in ("a", "[a,b]"):
+        cluster.nodes[0].publish(namespace, name, {"id": b"plain", "[id]": b"own"}).expect(200)
+    result = cluster.run_deed("resolve", namespace, "a", "[a,b]", "--json")
+    assert [part["name"] for part in json.loads(result.stdout)["parts"]] == ["a", "[a,b]"]
+    assert cluster.run_deed("scan", namespace, "[id]", "id").stdout.count(b"own") == 2
+
+
+def test_min_revision_is_checked_beside_a_version(cluster, namespace):
+    node = cluster.nodes[0]
+    version = node.publish(namespace, "p", {}).get_version()
+    arguments = ("resolve", namespace, "p", "--version", version, "--min-revision", "invalid")
+    run_deed(*arguments, "--node", node.url, exit_code=2)
+
+
+@pytest.mark.parametrize("character", ["\x1b", "\x7f", "\x9b", "\u2028", "\u2029"])
+def test_control_characters_of_a_name_are_escaped(cluster, namespace, character):
+    name = f"a{character}"
+    cluster.nodes[0].publish(namespace, name, {}).expect(200)
+    listing = cluster.run_deed("ls", namespace).stdout.decode()
+    assert json.dumps(name) in listing and character not in listing
+    error = cluster.run_deed("resolve", namespace, name + "b", exit_code=None).stderr.decode()
+    assert "b" in error and character not in error
