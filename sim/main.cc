@@ -14,6 +14,7 @@
 #include "base/logging.h"
 #include "sim/backup/scenario.h"
 #include "sim/damage/lost_end_scenario.h"
+#include "sim/damage/move_scenario.h"
 #include "sim/damage/scenario.h"
 #include "sim/disk_cache_scenario.h"
 #include "sim/drop_scenario.h"
@@ -50,6 +51,7 @@ void AddScenarioResult(const SeedResult& other, SeedResult& result) {
 SeedResult RunDamageScenarios(uint64_t seed, bool is_tracing) {
   SeedResult result = RunDamageScenario(seed, is_tracing);
   AddScenarioResult(RunLostEndScenario(seed, is_tracing), result);
+  AddScenarioResult(RunMoveDamageScenario(seed, is_tracing), result);
   return result;
 }
 
@@ -173,6 +175,8 @@ int RunProgram(int argc, char** argv) {
         fmt::format("Run only the scenario of {}, for every seed", subject));
   };
   add_scenario("--damage", RunDamageScenarios, "damaged objects");
+  add_scenario("--damaged-moves", RunMoveDamageScenario,
+               "damage during a split, a join or an exchange");
   add_scenario("--backup", RunBackupScenario, "backups");
   add_scenario("--operation-ids", RunOperationIdScenario, "reused operation ids");
   add_scenario("--engine", RunEngineScenario, "properties, sequences and TTLs");

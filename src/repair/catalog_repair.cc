@@ -1,60 +1,95 @@
 #include "repair/catalog_repair.h"
 
 #include <algorithm>
+#include <iterator>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "attempt/reader.h"
 #include "attempt/replacement.h"
-#include "base/names.h"
+#include "catalog/internal_parts.h"
 #include "fsck/fsck_catalog.h"
+#include "repair/run_salvage.h"
 
 namespace deed {
 namespace {
 
-Task<Result<std::optional<int>>> FindIntactCopy(FsckContext& context, const pb::CatalogRun& run) {
-  for (int index = 0; index < run.copies_size(); ++index) {
-    const Status status = co_await VerifyRunCopy(context, run, index);
-    if (!context.IsDamage(status)) {
-      DEED_CO_RETURN_IF_ERROR(status);
-      co_return std::optional(index);
-    }
-  }
-  co_return std::optional<int>();
-}
-
-// Both packs have the same payload. The target keeps its other bytes, since the source may have a
-// damaged copy of another run.
-Task<Status> CopyRun(RepairContext& context, const pb::CatalogRun& run, int source_index,
-                     std::string target_key) {
-  const pb::Span& span = run.copies(source_index);
-  DEED_CO_ASSIGN_OR_RETURN(
-      const GetReply source,
-      co_await ReadWholeObject(context.pool, GetCopyKey(run, source_index), context.GetDeadline()));
+// Both packs have the same payload. The target keeps its other bytes, since the other pack may have
+// a damaged copy of another run.
+Task<Status> WriteRunCopy(RepairContext& context, const pb::CatalogRun& run, int copy_index,
+                          std::string bytes) {
+  const pb::Span& span = run.copies(copy_index);
   const Result<GetReply> target =
-      co_await ReadWholeObject(context.pool, target_key, context.GetDeadline());
+      co_await ReadWholeObject(context.pool, GetCopyKey(run, copy_index), context.GetDeadline());
   DEED_CO_RETURN_IF_ERROR(target.code() == StatusCode::kMissingObject ? Status() : target.status());
   Cord base = target.ok() ? target->body : Cord();
-  base.Append(source.body.Subcord(base.size(), span.object_size()));
+  for (int index = 0; index < run.copies_size() && base.size() < span.object_size(); ++index) {
+    if (index != copy_index) {
+      DEED_CO_ASSIGN_OR_RETURN(
+          const GetReply other,
+          co_await ReadWholeObject(context.pool, GetCopyKey(run, index), context.GetDeadline()));
+      base.Append(other.body.Subcord(base.size(), span.object_size()));
+    }
+  }
+  base.Append(std::string(span.object_size() - std::min(span.object_size(), base.size()), '\0'));
   const uint64_t end_offset = span.offset() + span.size();
   Cord payload = base.Subcord(0, span.offset());
-  payload.Append(source.body.Subcord(span.offset(), span.size()));
+  payload.Append(std::move(bytes));
   payload.Append(base.Subcord(end_offset, span.object_size() - end_offset));
-  co_return co_await ReplaceObject(context.pool, std::move(target_key),
+  co_return co_await ReplaceObject(context.pool, GetCopyKey(run, copy_index),
                                    target.ok() ? std::optional(target->token) : std::nullopt,
                                    {.kind = ObjectKind::kPack, .payload = std::move(payload)},
                                    context.GetDeadline());
 }
 
-RepairLoss DescribeLostRun(const ShardId& shard, const pb::CatalogRun& run) {
-  return {.namespace_name = shard.namespace_name(),
-          .object_key = GetCopyKey(run, 0),
-          .message = fmt::format("{} parts and {} removals in a catalog run, among {}",
-                                 run.part_count(), run.shadow_count(),
-                                 HasRetainedNames(run) ? "the versions that views retain"
-                                                       : fmt::format("the names from {} to {}",
-                                                                     QuoteText(run.first_name()),
-                                                                     QuoteText(run.last_name())))};
+void AddRunLosses(std::vector<RepairLoss> losses, Salvage& salvage) {
+  if (salvage.losses.empty()) {
+    salvage.exact_index = salvage.replica.state().last_index();
+  }
+  for (RepairLoss& loss : losses) {
+    loss.namespace_name = salvage.replica.id().namespace_name();
+    salvage.losses.push_back(std::move(loss));
+  }
+}
+
+Task<Result<std::vector<RepairLoss>>> FindRunLosses(FsckContext& context, pb::RunSet runs) {
+  std::vector<RepairLoss> losses;
+  for (const pb::CatalogRun& run : runs.runs()) {
+    DEED_CO_ASSIGN_OR_RETURN(SalvagedRun salvaged, co_await SalvageRun(context, run));
+    std::ranges::move(salvaged.losses, std::back_inserter(losses));
+  }
+  co_return losses;
+}
+
+// Former runs serve only earlier revisions, which expire with them (S117).
+Task<Status> SalvageRunsOfControlParts(FsckContext& context, Salvage& salvage) {
+  DecodedPiece expiry;
+  for (const PartPointer& part : std::views::values(salvage.replica.state().parts())) {
+    if (pb::Intent intent; part->name().starts_with(kIntentPrefix)) {
+      ParseControlPart(*part, intent);
+      DEED_CO_ASSIGN_OR_RETURN(std::vector<RepairLoss> losses,
+                               co_await FindRunLosses(context, intent.inherited()));
+      AddRunLosses(std::move(losses), salvage);
+    } else if (pb::FormerRuns former; part->name().starts_with(kFormerRunsPrefix)) {
+      ParseControlPart(*part, former);
+      DEED_CO_ASSIGN_OR_RETURN(std::vector<RepairLoss> losses,
+                               co_await FindRunLosses(context, former.run_set()));
+      if (!losses.empty()) {
+        losses.resize(1);
+        losses[0].message = "the revisions and the views before a split, a join or a transfer";
+        expiry.parts.push_back(CreateControlPart(part->name(), pb::FormerRuns()));
+      }
+      AddRunLosses(std::move(losses), salvage);
+    } else if (!IsControlName(part->name())) {
+      break;
+    }
+  }
+  if (expiry.parts.empty()) {
+    co_return Status();
+  }
+  salvage.replica.TolerateLostChanges();
+  co_return salvage.replica.ApplyPiece(std::move(expiry));
 }
 
 }  // namespace
@@ -70,57 +105,68 @@ Task<Result<GetReply>> ReadWholeObject(PoolAccess& pool, std::string key, TimePo
       pool, {.key = std::move(key), .traffic_class = TrafficClass::kBulk}, verify, deadline);
 }
 
-Task<Status> RestoreRunCopies(RepairContext& context, const FsckProblem& problem) {
+Task<Result<bool>> RestoreRunCopies(RepairContext& context, const FsckProblem& problem) {
   ReplicaLoader loader(context.pool, context.fsck.tails, ShardId(problem.namespace_name));
   if (const Status status = co_await loader.Refresh(context.GetDeadline()); !status.ok()) {
-    co_return context.fsck.IsDamage(status) ? Status() : status;
+    DEED_CO_RETURN_IF_ERROR(context.fsck.IsDamage(status) ? Status() : status);
+    co_return true;  // Its salvage reads the runs.
   }
+  bool is_restored = true;
   for (const CatalogRunPointer& run : ListReferencedRuns(loader.state())) {
     for (int index = 0; index < run->copies_size(); ++index) {
       if (GetCopyKey(*run, index) != problem.object_key ||
           (co_await VerifyRunCopy(context.fsck, *run, index)).ok()) {
         continue;
       }
-      DEED_CO_ASSIGN_OR_RETURN(const std::optional<int> source_index,
-                               co_await FindIntactCopy(context.fsck, *run));
-      if (!source_index) {
+      DEED_CO_ASSIGN_OR_RETURN(SalvagedRun salvaged, co_await SalvageRun(context.fsck, *run));
+      if (!salvaged.bytes) {
+        is_restored = false;
         continue;
       }
       const Status status = co_await context.RunAction(
-          problem.object_key, "restore a catalog run from " + GetCopyKey(*run, *source_index),
-          CopyRun(context, *run, *source_index, problem.object_key));
+          problem.object_key, "restore a catalog run from the intact blocks of its copies",
+          WriteRunCopy(context, *run, index, *std::move(salvaged.bytes)));
       // A compaction may have replaced the run meanwhile.
       DEED_CO_RETURN_IF_ERROR(status.code() == StatusCode::kMissingObject ? Status() : status);
     }
   }
-  co_return Status();
+  co_return is_restored;
+}
+
+Task<Result<bool>> HasLostRun(FsckContext& context, std::vector<CatalogRunPointer> runs) {
+  for (const CatalogRunPointer& run : runs) {
+    DEED_CO_ASSIGN_OR_RETURN(const SalvagedRun salvaged, co_await SalvageRun(context, *run));
+    if (!salvaged.bytes) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 Task<Status> SalvageCatalogRuns(FsckContext& context, Salvage& salvage) {
-  PartTable table = salvage.replica.state().part_table();
+  DEED_CO_RETURN_IF_ERROR(co_await SalvageRunsOfControlParts(context, salvage));
+  const PartTable table = salvage.replica.state().part_table();
   if (table.runs().empty()) {
     co_return Status();
   }
-  pb::CatalogEdit removal;
-  for (const CatalogRunPointer& run : table.runs().GetRuns()) {
-    DEED_CO_ASSIGN_OR_RETURN(const std::optional<int> index,
-                             co_await FindIntactCopy(context, *run));
-    if (!index) {
-      salvage.losses.push_back(DescribeLostRun(salvage.replica.id(), *run));
-      salvage.exact_time_ms = 0;
-      salvage.has_incomplete_delta = true;
-      *removal.add_removed_runs() = *run;
+  if (salvage.losses.empty()) {
+    DEED_CO_ASSIGN_OR_RETURN(const bool has_lost_run,
+                             co_await HasLostRun(context, table.runs().GetRuns()));
+    if (!has_lost_run) {
+      co_return Status();
     }
   }
-  if (salvage.losses.empty()) {
-    co_return Status();
+  DEED_CO_ASSIGN_OR_RETURN(SalvagedTable salvaged, co_await SalvageStoredParts(context, table));
+  if (!salvaged.losses.empty()) {
+    salvage.exact_time_ms = 0;
+    salvage.has_incomplete_delta = true;
+    AddRunLosses(std::move(salvaged.losses), salvage);
   }
-  DEED_CO_RETURN_IF_ERROR(table.ApplyEdit(removal, [](const SerializedPart& /*part*/) {}));
-  DEED_CO_ASSIGN_OR_RETURN(
-      std::vector<PartPointer> parts,
-      co_await context.catalog.ReadParts(
-          std::move(table), {.includes_dropped = true, .includes_internal = true}, kNoDeadline));
-  co_return salvage.replica.ReplaceRuns(std::move(parts));
+  // A removal after a lost flush has left no shadow.
+  std::erase_if(salvaged.stored_parts,
+                [&](const PartPointer& part) { return salvage.replica.HasRemoved(*part); });
+  co_return salvage.losses.empty() ? Status()
+                                   : salvage.replica.ReplaceRuns(std::move(salvaged.stored_parts));
 }
 
 }  // namespace deed

@@ -164,26 +164,34 @@ Task<Status> MoveNamespaces(RepairContext& context, std::vector<NamespaceMove> m
   DEED_CO_RETURN_IF_ERROR(co_await AnnounceDiscards(context, std::move(losses)));
   RepairNode node(context);
   DEED_CO_ASSIGN_OR_RETURN(const SessionPointer session, co_await node.OpenLog());
-  const auto adopt = [&](NamespaceMove& move) -> Task<Status> {
-    auto& [diagnosis, salvage] = move;
+  std::vector<Status> results(moves.size());  // A conflict does not delay the exact states.
+  const auto bind_term = [&](size_t index) -> Task<Status> {
+    const NamespaceDiagnosis& diagnosis = moves[index].diagnosis;
+    results[index] =
+        co_await ReplaceBinding(context, diagnosis, CreateNextBinding(diagnosis, session->log()));
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(context.pool.runtime, moves.size(), kMaxRequestsInFlight, bind_term));
+  Status first_error;
+  bool are_all_lossy_moves_bound = true;
+  for (size_t index = 0; index < moves.size(); ++index) {
+    first_error = first_error.ok() ? results[index] : first_error;
+    are_all_lossy_moves_bound &= results[index].ok() || moves[index].salvage.losses.empty();
+  }
+  // S108: the states with losses may have passed parts to each other, so one checkpoint has all.
+  for (size_t index = 0; index < moves.size(); ++index) {
+    auto& [diagnosis, salvage] = moves[index];
+    if (!results[index].ok() || !(salvage.losses.empty() || are_all_lossy_moves_bound)) {
+      continue;
+    }
     if (!salvage.losses.empty()) {
       DEED_CO_RETURN_IF_ERROR(InvalidateHistory(context.pool, session->log(), salvage.replica));
     }
-    DEED_CO_RETURN_IF_ERROR(
-        co_await ReplaceBinding(context, diagnosis, CreateNextBinding(diagnosis, session->log())));
     context.report.actions.push_back(DescribeMove(diagnosis));
     std::ranges::move(salvage.losses, std::back_inserter(discarded_losses));
     session->Adopt(std::move(salvage.replica), diagnosis.locations.last_term + 1);
-    co_return Status();
-  };
-  Status first_error;  // A conflict does not delay the other namespaces.
-  const auto try_adoption = [&](size_t index) -> Task<Status> {
-    const Status status = co_await adopt(moves[index]);
-    first_error = first_error.ok() ? status : first_error;
-    co_return Status();
-  };
-  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(context.pool.runtime, moves.size(),
-                                                 kMaxRequestsInFlight, try_adoption));
+  }
   DEED_CO_RETURN_IF_ERROR(co_await node.CloseLogs());
   DEED_CO_RETURN_IF_ERROR(first_error);
   co_return co_await RunInParallel(

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <optional>
 #include <ranges>
 #include <set>
 #include <string>
@@ -17,12 +18,13 @@
 #include "fsck/fsck_trace.h"
 #include "gc/retirement.h"
 #include "pool/binding.h"
+#include "repair/catalog_repair.h"
 #include "repair/control_repair.h"
 #include "repair/leader_rewrite.h"
 #include "repair/loss_lists.h"
+#include "repair/move_repair.h"
 #include "repair/namespace_move.h"
 #include "repair/removed_parts.h"
-#include "repair/shard_map_repair.h"
 #include "repair/shared_transactions.h"
 #include "repair/term_directory.h"
 #include "repair/unloaded_evidence.h"
@@ -35,6 +37,7 @@ constexpr int kMaxTryCount = 8;
 
 // What one try leaves for the next.
 struct RepairProgress {
+  std::set<std::string> shards_with_lost_runs;
   std::set<LogId> silent_logs;  // Their writers have not answered a request for a checkpoint.
   std::vector<RepairLoss> discarded_losses;
   bool is_refused = false;  // The last try needed `divides_transactions`, so no other follows.
@@ -60,6 +63,9 @@ class NamespaceRepair {
     for (bool is_final = false; !is_final;) {
       DEED_CO_RETURN_IF_ERROR(co_await PlanNamespaces());
       DEED_CO_ASSIGN_OR_RETURN(is_final, co_await SealLogs());
+      if (is_final) {
+        DEED_CO_ASSIGN_OR_RETURN(is_final, co_await EndUndecidedMoves());
+      }
     }
     DEED_CO_RETURN_IF_ERROR(co_await AddSharedTransactions());
     DEED_CO_RETURN_IF_ERROR(CheckDivisionIsPermitted());
@@ -98,6 +104,8 @@ class NamespaceRepair {
     DEED_CO_ASSIGN_OR_RETURN(const Cut cut, co_await ReadCurrentCut(context_.fsck, {}));
     TracedCounts counts;
     DEED_CO_ASSIGN_OR_RETURN(trace_, co_await TraceReferences(context_.fsck, cut, counts));
+    trace_.unreadable_namespaces.insert(progress_.shards_with_lost_runs.begin(),
+                                        progress_.shards_with_lost_runs.end());
     co_return Status();
   }
 
@@ -139,6 +147,7 @@ class NamespaceRepair {
 
   // Reads each binding before the logs that it lists, as a load does (S11).
   Task<Status> PlanNamespaces() {
+    moves_.reset();
     plans_.clear();
     DEED_CO_ASSIGN_OR_RETURN(std::vector<NamespaceDiagnosis> diagnoses,
                              co_await DiagnoseNamespaces());
@@ -204,6 +213,9 @@ class NamespaceRepair {
           [](std::vector<PartPointer> /*parts*/) -> Task<Status> { co_return Status(); });
     }
     DEED_CO_RETURN_IF_ERROR(context_.fsck.IsDamage(status) ? Status() : status);
+    if (status.ok() && progress_.shards_with_lost_runs.contains(name)) {
+      co_return co_await HasLostRun(context_.fsck, ListReferencedRuns(loader.state()));
+    }
     co_return !status.ok();
   }
 
@@ -229,9 +241,11 @@ class NamespaceRepair {
     const bool needs_only_binding =
         diagnosis.is_binding_lost && salvage.losses.empty() && salvage.is_from_named_checkpoint &&
         !trace_.unreadable_logs.contains(locations.logs.at(locations.last_term)->id());
+    if (!locations.logs.empty()) {
+      salvage.last_log = locations.logs.rbegin()->second->id();
+    }
     Plan plan{std::move(diagnosis), std::move(salvage),
               needs_only_binding ? Action::kRebind : Action::kMove};
-    shard_maps_.AddSalvage(plan.salvage);
     if (context_.options.is_dry_run) {  // Otherwise the final check can load the namespace.
       DEED_CO_ASSIGN_OR_RETURN(plan.lost_parts,
                                co_await FindLostParts(context_.fsck, plan.salvage.replica));
@@ -288,6 +302,27 @@ class NamespaceRepair {
     co_return is_final;
   }
 
+  // S41: only the leader that has started a try decides it, so a seal of its log makes the absence
+  // of a decision final. Returns true if the evidence was read after those seals.
+  Task<Result<bool>> EndUndecidedMoves() {
+    std::map<std::string, Salvage*> salvages;
+    for (auto& [name, plan] : plans_) {
+      salvages[name] = &plan.salvage;
+    }
+    MoveRepair& moves = moves_.emplace(context_, directory_, trace_, std::move(salvages));
+    DEED_CO_RETURN_IF_ERROR(co_await moves.ReadEvidence());
+    bool is_final = true;
+    for (const auto& [try_id, id] : moves.ListUndecidedTries()) {
+      PartialLog* log = directory_.FindLog(id);
+      if (is_complete_ && !context_.options.is_dry_run && log != nullptr &&
+          ended_try_ids_.insert(try_id).second) {
+        is_final = false;
+        DEED_CO_RETURN_IF_ERROR(co_await log->Seal());
+      }
+    }
+    co_return is_final;
+  }
+
   // S108. The shards of one namespace have no links, and their transactions have no intents if one
   // leader logs them. So no remaining object needs to show a divided one.
   bool HasLossInSplitNamespace() const {
@@ -307,13 +342,16 @@ class NamespaceRepair {
     for (const auto& [name, part] : trace_.transaction_parts) {
       transactions.AddPendingPart(name, *part);
     }
+    DEED_CHECK(moves_.has_value());
     DEED_CO_RETURN_IF_ERROR(co_await directory_.VisitRecentSegments(
         [&](const pb::Segment& segment) { transactions.AddSegment(segment); }));
     for (const auto& [name, partners] : trace_.partner_tables) {
       transactions.AddPartners(name, partners);
     }
-    has_divided_transaction_ =
-        !transactions.ListDividedTries().empty() || HasLossInSplitNamespace();
+    DEED_CO_ASSIGN_OR_RETURN(removed_parts_, co_await moves_->CompleteMoves(transactions));
+    has_divided_transaction_ = !removed_parts_.empty() ||
+                               !transactions.ListDividedTries().empty() ||
+                               HasLossInSplitNamespace();
     for (auto& [name, loss] : transactions.ListLosses()) {
       has_divided_transaction_ = true;
       Salvage& salvage = plans_.at(name).salvage;
@@ -326,8 +364,12 @@ class NamespaceRepair {
     };
     if (has_divided_transaction_ &&
         (context_.options.discards_lost || context_.options.is_dry_run)) {
-      DEED_CO_ASSIGN_OR_RETURN(removed_parts_, co_await FindRemovedParts(context_.fsck, directory_,
-                                                                         transactions, find_state));
+      DEED_CO_ASSIGN_OR_RETURN(
+          std::vector<UnboundPart> parts,
+          co_await FindRemovedParts(context_.fsck, directory_, transactions, find_state));
+      std::ranges::move(parts, std::back_inserter(removed_parts_));
+    } else {
+      removed_parts_.clear();
     }
     co_return Status();
   }
@@ -369,17 +411,14 @@ class NamespaceRepair {
       } else if (plan.action == Action::kMove && context_.options.is_dry_run) {
         context_.report.actions.push_back(DescribeMove(plan.diagnosis));
       } else if (plan.action == Action::kMove) {
-        if (!plan.salvage.losses.empty()) {
-          DEED_CO_RETURN_IF_ERROR(co_await shard_maps_.RestoreMap(
-              context_.fsck, trace_.namespace_names, plan.salvage.replica));
-        }
         (GetNamespaceOfShard(name) == kLostNamespace ? lost_namespace_moves : moves)
             .push_back({plan.diagnosis, std::move(plan.salvage)});
       }
     }
     // S108: the copies precede the discard, after which no repair finds the transactions again.
     DEED_CO_RETURN_IF_ERROR(co_await ExecuteMoves(std::move(lost_namespace_moves)));
-    DEED_CO_RETURN_IF_ERROR(co_await CopyRemovedParts(context_, std::move(removed_parts_)));
+    DEED_CO_RETURN_IF_ERROR(
+        co_await CopyRemovedParts(context_, std::move(removed_parts_), progress_.discarded_losses));
     co_return co_await ExecuteMoves(std::move(moves));
   }
 
@@ -433,13 +472,15 @@ class NamespaceRepair {
   bool is_complete_ = false;  // No plan is skipped.
   std::vector<UnboundPart> removed_parts_;
   bool has_divided_transaction_ = false;  // Also one that only the links show.
-  ShardMapRepair shard_maps_;
+  std::optional<MoveRepair> moves_;       // Of `plans_`.
+  std::set<uint64_t> ended_try_ids_;
 };
 
 }  // namespace
 
-Task<Result<bool>> RepairNamespaces(RepairContext& context) {
-  RepairProgress progress;
+Task<Result<bool>> RepairNamespaces(RepairContext& context,
+                                    std::set<std::string> shards_with_lost_runs) {
+  RepairProgress progress{.shards_with_lost_runs = std::move(shards_with_lost_runs)};
   Backoff backoff(context.pool.runtime, 1s, 8s);
   for (int try_count = 1;; ++try_count) {
     NamespaceRepair repair(context, progress);

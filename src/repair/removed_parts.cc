@@ -17,6 +17,7 @@
 #include "deed/limits.h"
 #include "format/keys.h"
 #include "format/shard_name.h"
+#include "repair/loss_lists.h"
 #include "repair/repair_node.h"
 #include "replica/replica_loader.h"
 #include "runtime/combinators.h"
@@ -181,6 +182,8 @@ class RemovedPartCopier {
     co_return status.ok() ? closure : status;
   }
 
+  const std::vector<RepairLoss>& losses() const { return losses_; }
+
  private:
   Task<Status> CopyPart(const UnboundPart& removed) {
     const pb::Part part = removed.part->Decode();
@@ -188,6 +191,9 @@ class RemovedPartCopier {
     DEED_CO_ASSIGN_OR_RETURN(std::optional<Upload> upload,
                              co_await copy.StageContent(part.content()));
     if (!upload) {
+      losses_.push_back({removed.namespace_name, part.name(), FormatVersion(part.version()),
+                         GetBindingKey(kLostNamespace),
+                         "a divided transaction has removed this part, and its bytes are deleted"});
       co_return Status();
     }
     Put put{.namespace_name = kLostNamespace,
@@ -213,6 +219,7 @@ class RemovedPartCopier {
   }
 
   RepairContext& context_;
+  std::vector<RepairLoss> losses_;
   RepairNode node_{context_};
   ExtentReader reader_{context_.pool};
   Uploader uploader_{context_.pool, node_.core().GetReferenceSource()};
@@ -262,13 +269,19 @@ Task<Result<std::vector<UnboundPart>>> FindRemovedParts(FsckContext& context,
   co_return parts;
 }
 
-Task<Status> CopyRemovedParts(RepairContext& context, std::vector<UnboundPart> parts) {
+Task<Status> CopyRemovedParts(RepairContext& context, std::vector<UnboundPart> parts,
+                              std::vector<RepairLoss>& losses) {
+  std::set<std::string> copy_names;
+  std::erase_if(
+      parts, [&](const UnboundPart& part) { return !copy_names.insert(GetCopyName(part)).second; });
   if (context.options.is_dry_run || parts.empty()) {
     std::ranges::transform(parts, std::back_inserter(context.report.actions), DescribeCopy);
     co_return Status();
   }
   RemovedPartCopier copier(context);
-  co_return co_await copier.Run(std::move(parts));
+  DEED_CO_RETURN_IF_ERROR(co_await copier.Run(std::move(parts)));
+  std::ranges::copy(copier.losses(), std::back_inserter(losses));
+  co_return co_await AnnounceDiscards(context, copier.losses());
 }
 
 }  // namespace deed

@@ -30,7 +30,9 @@ Task<Result<std::vector<UnboundPart>>> FindRemovedParts(FsckContext& context,
 
 // Publishes a copy of each part whose bytes are still stored in kLostNamespace, which must be
 // readable, and lists that as an action. It copies the bytes, because a collector may have
-// condemned them, and they must then get no new reference (S17).
-Task<Status> CopyRemovedParts(RepairContext& context, std::vector<UnboundPart> parts);
+// condemned them, and they must then get no new reference (S17). Announces the other parts as lost,
+// and adds them to `losses`.
+Task<Status> CopyRemovedParts(RepairContext& context, std::vector<UnboundPart> parts,
+                              std::vector<RepairLoss>& losses);
 
 }  // namespace deed

@@ -26,6 +26,7 @@
 #include "repair/loss_lists.h"
 #include "repair/lost_data.h"
 #include "repair/namespace_repair.h"
+#include "repair/removed_parts.h"
 #include "repair/zonal_repair.h"
 
 namespace deed {
@@ -160,9 +161,13 @@ Task<Status> RepairMarker(RepairContext& context, ShardId shard) {
 Task<Result<bool>> RepairProblems(RepairContext& context, const FsckReport& check) {
   DEED_CO_RETURN_IF_ERROR(co_await SurveyPool(context.fsck));
   DEED_CO_RETURN_IF_ERROR(co_await RepairWriteOnceObjects(context));
+  std::set<std::string> shards_with_lost_runs;
   for (const FsckProblem& problem : check.problems) {
     if (problem.kind == FsckProblemKind::kDamagedCopy) {
-      DEED_CO_RETURN_IF_ERROR(co_await RestoreRunCopies(context, problem));
+      DEED_CO_ASSIGN_OR_RETURN(const bool is_restored, co_await RestoreRunCopies(context, problem));
+      if (!is_restored) {
+        shards_with_lost_runs.insert(problem.namespace_name);
+      }
     } else if (problem.object_key == GetBindingMarkerKey(problem.namespace_name)) {
       DEED_CO_RETURN_IF_ERROR(
           co_await context.RunAction(problem.object_key, "rebuild the marker from the binding",
@@ -173,14 +178,14 @@ Task<Result<bool>> RepairProblems(RepairContext& context, const FsckReport& chec
           RepairUnloadedEntry(context, ShardId(problem.namespace_name))));
     }
   }
-  if (!context.fsck.survey.PreventsRebuild() &&
+  if (!context.fsck.survey.PreventsRebuild() && shards_with_lost_runs.empty() &&
       std::ranges::none_of(check.problems, AffectsIndex)) {
     co_return false;
   }
   // S31: the counts are invalid from the first of these changes until the rebuild.
   DEED_CO_RETURN_IF_ERROR(co_await StopCollectorForRepair(context));
   DEED_CO_RETURN_IF_ERROR(co_await RepairLogRegisters(context));
-  co_return co_await RepairNamespaces(context);
+  co_return co_await RepairNamespaces(context, std::move(shards_with_lost_runs));
 }
 
 // Replaces the remaining problems of `report` by those of `check`.
@@ -287,7 +292,9 @@ Task<Result<RepairReport>> DiscardLostData(NodeCore& node, RepairOptions options
   const pb::Pool& settings = node.components().settings;
   const FsckOptions fsck_options{.on_progress = options.on_progress,
                                  .max_listed_problem_count = kMaxListedLossCount};
-  std::erase_if(report.losses, [](const RepairLoss& loss) { return !loss.part_name.empty(); });
+  std::erase_if(report.losses, [](const RepairLoss& loss) {  // The rounds list these again.
+    return !loss.part_name.empty() && loss.object_key != GetBindingKey(kLostNamespace);
+  });
   RepairChecks checks;
   std::set<std::string> shards = AddSuspects(lost_data, checks);
   for (int round = 0; round < kMaxDiscardRoundCount && !shards.empty(); ++round) {

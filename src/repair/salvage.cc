@@ -88,6 +88,9 @@ class Salvager {
   Salvage CreateEmptySalvage() const { return {ShardReplica(ShardId(name_))}; }
 
   void AddLoss(std::string key, std::string message, Salvage& salvage) const {
+    if (salvage.losses.empty()) {
+      salvage.exact_index = salvage.replica.state().last_index();
+    }
     salvage.losses.push_back(
         {.namespace_name = name_, .object_key = std::move(key), .message = std::move(message)});
   }
@@ -137,6 +140,7 @@ class Salvager {
         salvage.has_incomplete_delta = salvage.has_incomplete_delta || base.has_incomplete_delta;
         if (salvage.losses.empty()) {
           salvage.losses = std::move(base.losses);
+          salvage.exact_index = base.exact_index;
         }
       }
       if (!salvage.losses.empty()) {
@@ -151,6 +155,8 @@ class Salvager {
       co_return salvage;
     }
     const LogId log{checkpoint.log_id()};
+    const bool has_exact_base = salvage.losses.empty();
+    uint64_t first_lost_number = UINT64_MAX;
     for (auto* sections : {entry.mutable_snapshot(), entry.mutable_deltas()}) {
       uint64_t previous_number = 0;
       for (pb::Checkpoint::Section& section : *sections) {
@@ -170,9 +176,22 @@ class Salvager {
         if (sections == &entry.deltas() && is_continuation) {
           salvage.has_incomplete_delta = true;
         }
+        first_lost_number = std::min(first_lost_number, section.checkpoint_number());
         section.clear_size();  // It then holds an empty piece.
         section.clear_uncompressed_size();
       }
+    }
+    if (has_exact_base) {  // The snapshot and the deltas before the loss give `exact_index`.
+      const auto deltas = entry.deltas();
+      entry.mutable_deltas()->erase(std::ranges::find_if(entry.deltas(),
+                                                         [&](const pb::Checkpoint::Section& delta) {
+                                                           return delta.checkpoint_number() >=
+                                                                  first_lost_number;
+                                                         }),
+                                    entry.deltas().end());
+      DEED_CO_RETURN_IF_ERROR(co_await load());
+      salvage.exact_index = salvage.replica.state().last_index();
+      *entry.mutable_deltas() = deltas;
     }
     DEED_CO_RETURN_IF_ERROR(co_await load());
     co_return salvage;
@@ -262,7 +281,8 @@ bool HasLaterPart(const NamespaceState& state, const pb::Intent& intent) {
   });
 }
 
-// Resolving such an intent a second time would remove or replace intact, later parts.
+// Resolving such an intent a second time would remove or replace intact, later parts. MoveRepair
+// ends the intents of moves.
 Status RemoveOutdatedIntents(ShardReplica& replica) {
   const NamespaceState& state = replica.state();
   pb::SnapshotPiece piece;
@@ -274,7 +294,7 @@ Status RemoveOutdatedIntents(ShardReplica& replica) {
     }
     if (pb::Intent intent; name.starts_with(kIntentPrefix)) {
       ParseControlPart(*part, intent);
-      if (!intent.has_map() && HasLaterPart(state, intent)) {
+      if (!intent.has_map() && !intent.has_transfer() && HasLaterPart(state, intent)) {
         try_ids.insert(intent.try_id());
         piece.add_removed_names(std::string(name));
       }

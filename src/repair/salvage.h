@@ -29,6 +29,8 @@ struct Salvage {
   // The checkpoint that the head of the last term's log names was sufficient.
   bool is_from_named_checkpoint = false;
   uint64_t exact_time_ms = 0;  // Of the last change before the first loss, or 0 if that is unknown.
+  uint64_t exact_index = 0;    // A lower bound of the version index before the first loss.
+  LogId last_log = {};         // Of the last stored term.
   // A delta has lost a section after its first, whose partner links thus prove no change (S74).
   bool has_incomplete_delta = false;
 };

@@ -7,7 +7,6 @@
 #include "catalog/shard_control.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
-#include "replica/replica_loader.h"
 
 namespace deed {
 
@@ -39,67 +38,49 @@ void SkipGenerations(pb::ShardMap& map) {
 
 }  // namespace
 
-void ShardMapRepair::AddSalvage(const Salvage& salvage) {
-  const ShardId& shard = salvage.replica.id();
-  AddMap(shard, salvage.replica.state());
-  if (!salvage.losses.empty()) {
-    damaged_shard_numbers_[std::string(GetNamespaceOfShard(shard.namespace_name()))].insert(
-        GetShardNumber(shard.namespace_name()));
-  }
-}
-
-void ShardMapRepair::AddMap(const ShardId& shard, const NamespaceState& state) {
+void ShardMapRepair::AddShard(const ShardId& shard, const NamespaceState& state, bool is_damaged) {
   const ShardControl control(shard.namespace_name(), state);
-  pb::ShardMap& newest = maps_[std::string(GetNamespaceOfShard(shard.namespace_name()))];
-  if (GetCurrentGeneration(control.map()) > GetCurrentGeneration(newest)) {
-    newest = control.map();
-  }
-  // A shard outside the current generation has a copy without attributes.
-  const auto get_rank = [](const pb::Properties& properties) {
-    return std::pair(properties.change_count(), properties.attributes_size());
-  };
-  pb::Properties& properties =
-      properties_[std::string(GetNamespaceOfShard(shard.namespace_name()))];
-  if (get_rank(control.properties()) > get_rank(properties)) {
-    properties = control.properties();
+  AddMap(control.map());
+  AddProperties(control.properties());
+  max_index_ = std::max(max_index_, state.last_index());
+  if (is_damaged) {
+    damaged_numbers_.insert(control.number());
   }
 }
 
-Task<Status> ShardMapRepair::RestoreMap(FsckContext& context,
-                                        const std::vector<std::string>& readable_shards,
-                                        ShardReplica& replica) {
-  const std::string namespace_name(GetNamespaceOfShard(replica.id().namespace_name()));
-  for (const std::string& name : readable_shards) {
-    if (GetNamespaceOfShard(name) == namespace_name && name != replica.id().namespace_name()) {
-      ReplicaLoader loader(context.pool, context.tails, ShardId(name));
-      DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context.GetDeadline()));
-      AddMap(ShardId(name), loader.state());
-    }
+void ShardMapRepair::AddMap(const pb::ShardMap& map) {
+  if (GetCurrentGeneration(map) > GetCurrentGeneration(map_)) {
+    map_ = map;
   }
-  pb::ShardMap& map = maps_.at(namespace_name);
-  if (MayHaveLostGenerations(map, std::exchange(damaged_shard_numbers_[namespace_name], {}))) {
-    SkipGenerations(map);
+}
+
+void ShardMapRepair::AddProperties(const pb::Properties& properties) {
+  // A shard outside the current generation has a copy without attributes.
+  const auto get_rank = [](const pb::Properties& copy) {
+    return std::pair(copy.change_count(), copy.attributes_size());
+  };
+  if (get_rank(properties) > get_rank(properties_)) {
+    properties_ = properties;
   }
-  if (map.generations().empty()) {
-    co_return Status();
+}
+
+void ShardMapRepair::SkipLostGenerations() {
+  if (MayHaveLostGenerations(map_, damaged_numbers_)) {
+    SkipGenerations(map_);
   }
+}
+
+Status ShardMapRepair::RestoreMap(ShardReplica& replica) const {
   pb::SnapshotPiece piece;
-  *piece.add_parts() = CreateControlPart(kMapPartName, map)->Decode();
-  if (const pb::Properties& properties = properties_.at(namespace_name); properties.has_version()) {
-    if (replica.state().part_table().FindResident(kPropertiesPartName) != nullptr) {
-      piece.add_removed_names(std::string(kPropertiesPartName));
-    }
-    *piece.add_parts() = CreateControlPart(kPropertiesPartName, properties)->Decode();
+  if (!map_.generations().empty()) {
+    *piece.add_parts() = CreateControlPart(kMapPartName, map_)->Decode();
   }
-  const uint32_t number = GetShardNumber(replica.id().namespace_name());
-  for (const auto& [key, part] : replica.state().parts()) {
-    if (IsInternalName(part->name())
-            ? part->name() == kMapPartName
-            : GetShardOfName(map, GetCurrentGeneration(map), part->name()) != number) {
-      piece.add_removed_names(std::string(part->name()));
-    }
+  if (properties_.has_version()) {
+    *piece.add_parts() = CreateControlPart(kPropertiesPartName, properties_)->Decode();
   }
-  co_return replica.ApplyPiece(DecodedPiece(std::move(piece)));
+  piece.set_last_index(max_index_);
+  replica.TolerateLostChanges();
+  return replica.ApplyPiece(DecodedPiece(std::move(piece)));
 }
 
 }  // namespace deed

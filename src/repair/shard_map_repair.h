@@ -1,34 +1,34 @@
 // The map and the properties of a shard that has lost records (S31, S44, S141).
 #pragma once
 
-#include <map>
+#include <cstdint>
 #include <set>
-#include <string>
-#include <vector>
 
 #include "format/shards.pb.h"
-#include "fsck/fsck_context.h"
-#include "repair/salvage.h"
+#include "replica/shard_replica.h"
 
 namespace deed {
 
-// Collects the newest map of each namespace. Any shard applies a map only once it has committed.
+// Collects the newest map and properties of one namespace. Its input must have committed.
 class ShardMapRepair {
  public:
-  void AddSalvage(const Salvage& salvage);
+  void AddShard(const ShardId& shard, const NamespaceState& state, bool is_damaged);
+  void AddMap(const pb::ShardMap& map);
+  void AddProperties(const pb::Properties& properties);
 
-  // Gives `replica` the newest map that was added or that one of `readable_shards` has, and drops
-  // the parts that this map gives to other shards. Otherwise a name could have two owners.
-  Task<Status> RestoreMap(FsckContext& context, const std::vector<std::string>& readable_shards,
-                          ShardReplica& replica);
+  // Follows the last input. Makes the map replace any lost one that a running node has cached.
+  void SkipLostGenerations();
+
+  // Gives `replica` the map and the properties, and a version index above those of all shards.
+  Status RestoreMap(ShardReplica& replica) const;
+
+  const pb::ShardMap& map() const { return map_; }
 
  private:
-  void AddMap(const ShardId& shard, const NamespaceState& state);
-
-  // By namespace.
-  std::map<std::string, pb::ShardMap> maps_;
-  std::map<std::string, pb::Properties> properties_;
-  std::map<std::string, std::set<uint32_t>> damaged_shard_numbers_;
+  pb::ShardMap map_;
+  pb::Properties properties_;
+  uint64_t max_index_ = 0;
+  std::set<uint32_t> damaged_numbers_;
 };
 
 }  // namespace deed

@@ -72,6 +72,15 @@ void SharedTransactions::AddPartners(const std::string& shard, const PartnerTabl
   partners_.try_emplace(shard, partners);
 }
 
+void SharedTransactions::AddResolution(uint64_t try_id, const std::string& shard,
+                                       const PartnerTable& partners) {
+  Try& transaction = tries_[try_id];
+  transaction.is_committed = true;
+  transaction.shares[shard].is_pending = false;
+  transaction.shares[shard].is_resolved = true;
+  partners_[shard] = partners;
+}
+
 void SharedTransactions::AddPendingPart(const std::string& shard, const SerializedPart& part) {
   if (Try* transaction = IsTransactionPart(part.name()) ? AddPart(shard, part.Decode()) : nullptr) {
     transaction->time_ms = UINT64_MAX;

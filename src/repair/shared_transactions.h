@@ -22,6 +22,9 @@ class SharedTransactions {
   // Does nothing for a shard that has a salvage.
   void AddPartners(const std::string& shard, const PartnerTable& partners);
 
+  // The repair has applied the share of the damaged `shard`, which has `partners` now.
+  void AddResolution(uint64_t try_id, const std::string& shard, const PartnerTable& partners);
+
   bool has_losses() const { return !damaged_shards_.empty(); }
 
   // Returns a loss for each other namespace of each transaction that may have been acknowledged,

@@ -167,7 +167,16 @@ Task<Result<Cord>> CatalogReader::ReadAnyCopy(const Extent& extent, TimePoint de
     }
     error = error.code() == StatusCode::kMissingObject ? error : reply.status();
   }
-  co_return error;
+  if (extent.size() == 1 || error.code() == StatusCode::kMissingObject) {
+    co_return error;
+  }
+  Cord body;  // The copies may be corrupt in different blocks.
+  for (const MissingBlock& block : extent) {
+    const Extent single_block = {block};
+    DEED_CO_ASSIGN_OR_RETURN(Cord bytes, co_await ReadAnyCopy(single_block, deadline));
+    body.Append(std::move(bytes));
+  }
+  co_return body;
 }
 
 Task<Status> CatalogReader::ScanParts(PartTable table, PartScanOptions options, BatchVisitor visit,

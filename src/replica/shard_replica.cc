@@ -1,10 +1,13 @@
 #include "replica/shard_replica.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/errors.h"
 #include "catalog/internal_parts.h"
+#include "catalog/shard_map.h"
+#include "format/shard_name.h"
 #include "log/segment.h"
 
 namespace deed {
@@ -30,31 +33,79 @@ void OmitAppliedRemovals(const absl::flat_hash_set<std::string>& names, const Pa
   }
 }
 
-// After a lost change, the list of runs may differ from the leader's, and so may the resident
-// entries. So `edit` removes only listed runs, and a flush keeps all resident entries.
-void AdaptCatalogEdit(const PartTable& table, pb::CatalogEdit& edit) {
-  const pb::CatalogEdit logged = edit;
-  edit.clear_removed_runs();
+// Once the runs differ from the leader's, the tiers up to this one hold the outputs of compactions.
+constexpr uint64_t kMaxOutputTier = uint64_t{1} << 32;
+
+// Returns false if a lost change has edited the runs that `edit` relies on.
+bool FollowsFromRuns(const PartTable& table, const pb::CatalogEdit& edit) {
+  const auto is_in_old_tier = [&](const pb::CatalogRun& run) {
+    return run.tier() < table.GetNextTierNumber();
+  };
+  CatalogRunList runs = table.runs();
+  return runs.ApplyEdit(edit.removed_runs(), edit.added_runs()).ok() &&
+         (!edit.removed_runs().empty() || std::ranges::none_of(edit.added_runs(), is_in_old_tier));
+}
+
+pb::Change CreateTierShift(const PartTable& table) {
+  pb::Change change;
   for (const CatalogRunPointer& run : table.runs().GetRuns()) {
-    const auto overlaps = [&](const pb::CatalogRun& other) {
-      return other.tier() == run->tier() && other.first_name() <= run->last_name() &&
-             run->first_name() <= other.last_name();
-    };
-    if (std::ranges::any_of(logged.removed_runs(), overlaps) ||
-        std::ranges::any_of(logged.added_runs(), overlaps)) {
+    *change.mutable_catalog_edit()->add_removed_runs() = *run;
+    pb::CatalogRun& shifted = *change.mutable_catalog_edit()->add_added_runs() = *run;
+    shifted.set_tier(run->tier() + kMaxOutputTier);
+  }
+  return change;
+}
+
+// After a lost change, the resident entries may differ from the leader's, so a flush keeps them.
+void KeepResidentEntries(const PartTable& table, pb::CatalogEdit& edit) {
+  edit.clear_evicts_parts();
+  edit.clear_last_name();
+  auto& shadows = *edit.mutable_shadows();
+  shadows.erase(std::remove_if(shadows.begin(), shadows.end(),
+                               [&](const pb::Shadow& shadow) {
+                                 return table.shadows().contains(shadow.name());
+                               }),
+                shadows.end());
+}
+
+// Returns the intent of the split, join or transfer of which `change` is the last change.
+std::optional<pb::Intent> FindAppliedMove(const pb::Change& change) {
+  for (const pb::Part& part : change.removed()) {
+    if (pb::Intent intent;
+        part.name().starts_with(kIntentPrefix) && !change.added().empty() &&  // An abort adds none.
+        part.attributes_size() == 1 && intent.ParseFromString(part.attributes(0).value()) &&
+        (intent.has_map() || intent.has_transfer())) {
+      return intent;
+    }
+  }
+  return std::nullopt;
+}
+
+// The record of a move lists only the leader's resident parts and runs. After a lost change, the
+// state may have others, which have left the shard too.
+Status RemoveDepartedEntries(const pb::Intent& intent, uint32_t shard_number,
+                             NamespaceState& state) {
+  pb::SnapshotPiece piece;
+  for (auto entry = state.parts().lower_bound(GetFirstVisibleName(""));
+       entry != state.parts().end(); ++entry) {
+    const PartFields fields = entry->second->GetFields();
+    if (intent.has_map() ? GetShardOfName(intent.map(), GetCurrentGeneration(intent.map()),
+                                          fields.name) != shard_number
+                         : fields.GetBoundIndex() <= intent.min_index()) {
+      piece.add_removed_names(std::string(fields.name));
+    }
+  }
+  DEED_RETURN_IF_ERROR(state.LoadPiece(DecodedPiece(std::move(piece))));
+  pb::Change change;
+  pb::CatalogEdit& edit = *change.mutable_catalog_edit();
+  for (const CatalogRunPointer& run : state.part_table().runs().GetRuns()) {
+    if (!HasRetainedNames(*run)) {
       *edit.add_removed_runs() = *run;
     }
   }
-  if (logged.evicts_parts()) {
-    edit.clear_evicts_parts();
-    edit.clear_last_name();
-    edit.clear_shadows();
-    for (const pb::Shadow& shadow : logged.shadows()) {
-      if (!table.shadows().contains(shadow.name())) {
-        *edit.add_shadows() = shadow;
-      }
-    }
-  }
+  edit.set_first_name(std::string(GetFirstVisibleName("")));
+  edit.set_last_name(std::string(1, kMaxNameByte));
+  return state.Apply(change, pb::Slot());
 }
 
 }  // namespace
@@ -79,6 +130,9 @@ Status ShardReplica::ApplyPiece(DecodedPiece piece) {
   if (tolerates_lost_changes_) {
     // Only the first piece of a snapshot or a delta has `last_index`, and it may be the lost one.
     uint64_t last_index = piece.other_fields.last_index();
+    for (const std::string& name : piece.other_fields.removed_names()) {
+      RecordRemoval(name, std::max(last_index, state_.last_index()));
+    }
     for (const PartPointer& part : piece.parts) {
       piece.other_fields.add_removed_names(std::string(part->name()));
       last_index =
@@ -103,6 +157,15 @@ Status ShardReplica::ApplyChange(const pb::Change& change, const pb::Slot& slot)
   if (!tolerates_lost_changes_) {
     return state_.Apply(change, slot);
   }
+  const std::optional<pb::Intent> intent = FindAppliedMove(change);
+  if (intent) {
+    DEED_RETURN_IF_ERROR(
+        RemoveDepartedEntries(*intent, GetShardNumber(id_.namespace_name()), state_));
+  }
+  for (int index = 0; index < change.removed_size() && !change.is_relocation(); ++index) {
+    const pb::Part& part = change.removed(index);
+    RecordRemoval(part.name(), Shadow::Describe(part).bound_index);
+  }
   pb::SnapshotPiece removals;
   for (const auto* parts : {&change.removed(), &change.added()}) {
     for (const pb::Part& part : *parts) {
@@ -115,7 +178,11 @@ Status ShardReplica::ApplyChange(const pb::Change& change, const pb::Slot& slot)
   pb::Change additions = change;
   additions.clear_removed();
   if (change.has_catalog_edit()) {
-    AdaptCatalogEdit(state_.part_table(), *additions.mutable_catalog_edit());
+    pb::CatalogEdit& edit = *additions.mutable_catalog_edit();
+    if (intent) {
+      edit.clear_removed_runs();
+    }
+    DEED_RETURN_IF_ERROR(AdaptCatalogEdit(edit));
   }
   DEED_RETURN_IF_ERROR(state_.Apply(additions, slot));
   // A relocation has no `last_index`, and the record that bound its parts may be lost.
@@ -123,6 +190,53 @@ Status ShardReplica::ApplyChange(const pb::Change& change, const pb::Slot& slot)
   for (const pb::Part& part : change.added()) {
     piece.set_last_index(
         std::max({piece.last_index(), part.version().index(), part.version().bound_index()}));
+  }
+  return state_.LoadPiece(DecodedPiece(std::move(piece)));
+}
+
+// If the runs differ from the leader's, the inputs of a compaction are unknown. So all runs stay,
+// and its output goes below them, where it adds only the names that they lack.
+Status ShardReplica::AdaptCatalogEdit(pb::CatalogEdit& edit) {
+  const PartTable& table = state_.part_table();
+  if (edit.evicts_parts()) {
+    KeepResidentEntries(table, edit);
+  }
+  if (!last_output_tier_) {
+    if (FollowsFromRuns(table, edit)) {
+      return {};
+    }
+    last_output_tier_ = 0;
+    DEED_RETURN_IF_ERROR(state_.Apply(CreateTierShift(table), pb::Slot()));
+  }
+  const bool is_compaction = !edit.removed_runs().empty();
+  const uint64_t output_tier = is_compaction ? ++*last_output_tier_ : 0;
+  const uint64_t tier_offset = std::max(table.GetNextTierNumber(), kMaxOutputTier);
+  edit.clear_removed_runs();
+  for (pb::CatalogRun& run : *edit.mutable_added_runs()) {
+    run.set_tier(is_compaction ? output_tier : run.tier() + tier_offset);
+  }
+  if (table.runs().empty() && edit.added_runs().empty()) {
+    edit.clear_shadows();
+  }
+  return {};
+}
+
+void ShardReplica::RecordRemoval(const std::string& name, uint64_t max_bound_index) {
+  if (!IsInternalName(name)) {
+    uint64_t& index = removed_bound_indexes_[name];
+    index = std::max(index, max_bound_index);
+  }
+}
+
+bool ShardReplica::HasRemoved(const SerializedPart& part) const {
+  const auto entry = removed_bound_indexes_.find(std::string(part.name()));
+  return entry != removed_bound_indexes_.end() && part.GetFields().GetBoundIndex() <= entry->second;
+}
+
+Status ShardReplica::RemoveParts(const std::vector<PartPointer>& parts) {
+  pb::SnapshotPiece piece;
+  for (const PartPointer& part : parts) {
+    piece.add_removed_names(std::string(part->name()));
   }
   return state_.LoadPiece(DecodedPiece(std::move(piece)));
 }
@@ -193,6 +307,7 @@ void ShardReplica::Promote(uint64_t term) {
   role_ = Role::kLeader;
   position_ = 0;
   tail_names_.shrink_to_fit();
+  removed_bound_indexes_ = {};
 }
 
 void ShardReplica::ApplyAppended(const Change& change, const pb::Slot& slot) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -30,9 +32,13 @@ class ShardReplica {
   // For a repair, after input was skipped: from now on, a removal need not find its version, and an
   // addition replaces any part with its name.
   void TolerateLostChanges() { tolerates_lost_changes_ = true; }
+  // Returns true if the input since then has removed `part`, or a later part of its name.
+  bool HasRemoved(const SerializedPart& part) const;
 
   // Applies a piece of a snapshot or of a net delta.
   Status ApplyPiece(DecodedPiece piece);
+  // For a repair: removes resident parts, without a shadow and without an effect on HasRemoved.
+  Status RemoveParts(const std::vector<PartPointer>& parts);
   // For a repair: removes all runs, and makes `parts` resident.
   Status ReplaceRuns(std::vector<PartPointer> parts);
   // Applies the changes of the current term, unless the cursor has passed `segment`.
@@ -60,6 +66,8 @@ class ShardReplica {
   enum class Role { kFollower, kLeader };
 
   Status ApplyChange(const pb::Change& change, const pb::Slot& slot);
+  Status AdaptCatalogEdit(pb::CatalogEdit& edit);
+  void RecordRemoval(const std::string& name, uint64_t max_bound_index);
 
   ShardId id_;
   Role role_ = Role::kFollower;
@@ -68,6 +76,9 @@ class ShardReplica {
   uint64_t position_ = 0;
   bool is_released_ = false;
   bool tolerates_lost_changes_ = false;
+  std::optional<uint64_t> last_output_tier_;  // Set once a lost change has edited the runs.
+  // By name: the greatest bound index of a removed part. Only for HasRemoved.
+  absl::flat_hash_map<std::string, uint64_t> removed_bound_indexes_;
   // The names that segments after the last loaded checkpoint changed, with the segments' sequence
   // numbers. The next delta may overlap these segments.
   std::vector<std::pair<uint64_t, std::string>> tail_names_;

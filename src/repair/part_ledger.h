@@ -1,0 +1,31 @@
+// The final check of a repair's plan (S108): each part that an intact object shows must be kept,
+// be removed by an intact record, or be copied.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "repair/removed_parts.h"
+
+namespace deed {
+
+// It identifies a part by what no move changes, so the namespace and the version may differ.
+class PartLedger {
+ public:
+  void AddShownPart(std::string_view namespace_name, PartPointer part);
+
+  // A shard has `part` after the repair, or an intact record has removed or replaced it.
+  void AccountForPart(const SerializedPart& part);
+
+  // Returns each of the other shown parts once.
+  std::vector<UnboundPart> ListUnaccountedParts() const;
+
+ private:
+  std::vector<UnboundPart> shown_parts_;
+  absl::flat_hash_set<std::string> accounted_keys_;
+};
+
+}  // namespace deed
