@@ -3,12 +3,13 @@
 Usage: dataset_checks.py NODE_URL
 """
 
+import os
 import subprocess
 import sys
 import unittest
 
 import pyarrow as pa
-from deedstore import Client, Committed, Drop, NotFoundError, UnavailableError
+from deedstore import Client, Clone, Committed, Drop, NotFoundError, UnavailableError
 from deedstore.arrow import open_dataset
 from pyarrow import compute, parquet
 
@@ -19,6 +20,18 @@ from deedstore.arrow import open_dataset
 with open_dataset(Client(sys.argv[1]), sys.argv[2]) as dataset:
     batches = dataset.to_batches()
     next(batches)
+"""
+
+FORKED_SCAN_SCRIPT = """
+import os, signal, sys
+from deedstore import Client
+from deedstore.arrow import open_dataset
+with open_dataset(Client(sys.argv[1]), sys.argv[2]) as dataset:
+    assert dataset.to_table(columns=["id", "c0"]).num_rows == 120_000
+    if os.fork() == 0:
+        signal.alarm(100)
+        os._exit(dataset.to_table(columns=["c1"]).num_rows != 120_000)
+    assert os.wait()[1] == 0
 """
 
 
@@ -113,6 +126,53 @@ class DatasetTest(unittest.TestCase):
             self.assertRaisesRegex(Exception, "injected", dataset.to_table)
             self.client.is_failing = False
             assert dataset.to_table().equals(expected)
+
+    def test_forked_process_scans_the_dataset_of_its_parent(self):
+        self.publish_tables([create_table(0, 40_000, 2)] * 3)
+        command = [sys.executable, "-c", FORKED_SCAN_SCRIPT, sys.argv[1], self.namespace]
+        subprocess.run(command, timeout=120, check=True)
+
+    def test_column_between_two_selected_ones_is_not_read(self):
+        def create_row_group(blob):
+            return pa.table({"a": [1], "blob": pa.array([blob], pa.binary()), "b": [2]})
+
+        blobs = [None, *(os.urandom(1 << 20) for _ in range(10))]
+        tables = [create_row_group(blob) for blob in blobs]
+        tables[0] = pa.concat_tables([tables[0], tables[1]])
+        expected = self.publish_tables(tables, row_group_size=1)
+        with open_dataset(self.client, self.namespace) as dataset:
+            assert dataset.to_table(columns=["a", "b"]).equals(expected.select(["a", "b"]))
+        assert sum(self.client.reply_sizes) < 1 << 20
+
+    def test_large_footers_are_not_read_far_ahead(self):
+        sink = pa.BufferOutputStream()
+        parquet.write_table(create_table(0, 30, 300), sink, row_group_size=1)
+        self.publish_files("0000", {"data.parquet": memoryview(sink.getvalue())})
+        clones = [Clone(self.namespace, "0000", f"{index:04}") for index in range(1, 300)]
+        assert isinstance(self.client.commit(clones), Committed)
+        with open_dataset(self.client, self.namespace) as dataset:
+            assert dataset.head(1, columns=["id"]).num_rows == 1
+        assert sum(self.client.reply_sizes) < 64 << 20
+
+    def test_column_that_the_first_part_lacks_needs_a_schema(self):
+        self.publish_tables([create_table(0, 1, 0)])
+        sink = pa.BufferOutputStream()
+        parquet.write_table(wider := create_table(1, 1, 1), sink)
+        self.publish_files("later", {"data.parquet": memoryview(sink.getvalue())})
+        with open_dataset(self.client, self.namespace) as dataset:
+            self.assertRaisesRegex(ValueError, "'later' has the column 'c0'", dataset.to_table)
+        with open_dataset(self.client, self.namespace, schema=wider.schema) as dataset:
+            assert dataset.to_table()["c0"].null_count == 1
+
+    def test_name_of_a_part_is_not_a_path(self):
+        names = sorted(["~", "~/a", "./~", "file:///a", "mock://a", "/a//b/", "..", "_a", "a%41"])
+        for index, name in enumerate(names):
+            sink = pa.BufferOutputStream()
+            parquet.write_table(create_table(index, 1, 0), sink)
+            self.publish_files(name, {"data.parquet": memoryview(sink.getvalue())})
+        for name in names:
+            with open_dataset(self.client, self.namespace, prefix=name) as dataset:
+                assert dataset.to_table()["id"][0].as_py() == names.index(name)
 
     def test_process_exits_during_a_scan(self):
         self.publish_tables([create_table(0, 40_000, 8)] * 20, row_group_size=5000)

@@ -7,7 +7,9 @@ this read-ahead, a scan would wait for one round trip per column chunk.
 import bisect
 import collections
 import itertools
+import os
 import threading
+import weakref
 from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
@@ -25,6 +27,7 @@ _MAX_READ_AHEAD_BYTES = 32 << 20  # For each column.
 # The parts of a group share the request for their footers, and their batches.
 _MAX_GROUP_PART_COUNT = 256
 _MAX_GROUP_BYTES = 8 << 30
+_MAX_GROUP_METADATA_BYTES = 4 << 20
 _READ_AHEAD_GROUP_COUNT = 3
 
 
@@ -121,19 +124,25 @@ class ColumnReader:
         parts: Sequence[PartInfo],
         path: str,
         read_footers: Callable[[Sequence[PartInfo]], list[ColumnarFile]],
+        metadata_bytes: int,
     ) -> None:
+        """`metadata_bytes` is the expected size of the metadata of one file."""
         self._client = client
         self._path = path
         self._read_footers = read_footers
-        self._part_groups = _group_parts(parts)
+        self._part_groups = _group_parts(parts, metadata_bytes)
         self._group_indexes = {
             part.name: index for index, group in enumerate(self._part_groups) for part in group
         }
+        self._used_columns: set[str] = set()
+        self._is_closed = False
+        self._create_caches()
+        _READERS.add(self)
+
+    def _create_caches(self) -> None:
         self._executor = ThreadPoolExecutor(_THREAD_COUNT)
         self._groups = _FutureCache[_FileGroup](self._executor, 2 * _READ_AHEAD_GROUP_COUNT + 2)
         self._batches = _FutureCache[list[list[bytes]]](self._executor, _CACHE_BYTES)
-        self._used_columns: set[str] = set()
-        self._is_closed = False
 
     def close(self) -> None:
         self._is_closed = True
@@ -141,9 +150,8 @@ class ColumnReader:
         self._groups.clear()
         self._batches.clear()
 
-    def get_file_size(self, part_name: str) -> int:
-        file = self._load_group(self._group_indexes[part_name]).files[part_name]
-        return file.footer_offset + len(file.footer)
+    def load_file(self, part_name: str) -> ColumnarFile:
+        return self._load_group(self._group_indexes[part_name]).files[part_name]
 
     def read_range(self, part_name: str, offset: int, length: int) -> bytes:
         """The range must be within the file."""
@@ -203,15 +211,28 @@ class ColumnReader:
         return future
 
 
+_READERS: weakref.WeakSet[ColumnReader] = weakref.WeakSet()
+
+
+def _replace_inherited_caches() -> None:
+    """A forked child has none of the threads that run the loads, or that hold their locks."""
+    for reader in _READERS:
+        reader._create_caches()
+
+
+os.register_at_fork(after_in_child=_replace_inherited_caches)
+
+
 def _get_offset(segment: _Segment) -> int:
     return segment.offset
 
 
-def _group_parts(parts: Sequence[PartInfo]) -> list[list[PartInfo]]:
+def _group_parts(parts: Sequence[PartInfo], metadata_bytes: int) -> list[list[PartInfo]]:
+    max_part_count = min(_MAX_GROUP_PART_COUNT, _MAX_GROUP_METADATA_BYTES // max(1, metadata_bytes))
     groups: list[list[PartInfo]] = []
     size_bytes = 0
     for part in parts:
-        if not groups or len(groups[-1]) == _MAX_GROUP_PART_COUNT or size_bytes > _MAX_GROUP_BYTES:
+        if not groups or len(groups[-1]) >= max_part_count or size_bytes > _MAX_GROUP_BYTES:
             groups.append([])
             size_bytes = 0
         groups[-1].append(part)

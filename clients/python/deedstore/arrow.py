@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import re
 from collections.abc import Iterator, Sequence
 from typing import Any, NoReturn
 
@@ -35,7 +36,7 @@ def open_dataset(
     """Yields a dataset of the file `path` of each part whose name starts with `prefix`.
 
     All scans show one instant. That is `revision`, or that of a view which the block holds.
-    `schema` defaults to that of the first part.
+    `schema` defaults to that of the first part. A scan then fails at a part with a further column.
     """
     with contextlib.ExitStack() as cleanup:
         if revision is None:
@@ -43,14 +44,38 @@ def open_dataset(
         parts = list(
             client.list_parts(namespace, prefix=prefix, page_size=10_000, revision=revision)
         )
-        reader = ColumnReader(client, parts, path, functools.partial(_read_footers, client, path))
+        read_footers = functools.partial(_read_footers, client, path)
+        metadata_bytes = _read_metadata_size(client, path, parts[0]) if parts else 0
+        reader = ColumnReader(client, parts, path, read_footers, metadata_bytes)
         cleanup.callback(reader.close)
-        filesystem = pyarrow.fs.PyFileSystem(_PartFileSystem(reader))
-        file_format = pyarrow.dataset.ParquetFileFormat()
-        names = [part.name for part in parts]
+        handler = _PartFileSystem(reader)
+        filesystem = pyarrow.fs.PyFileSystem(handler)
+        # The reader would take a hole between two ranges for a use of its column.
+        scan_options = pyarrow.dataset.ParquetFragmentScanOptions(
+            cache_options=pyarrow.CacheOptions(hole_size_limit=0)
+        )
+        file_format = pyarrow.dataset.ParquetFileFormat(default_fragment_scan_options=scan_options)
+        paths = [_encode_path(part.name) for part in parts]
         if schema is None:
-            schema = file_format.inspect(names[0], filesystem) if names else pyarrow.schema([])
-        yield pyarrow.dataset.FileSystemDataset.from_paths(names, schema, file_format, filesystem)
+            schema = file_format.inspect(paths[0], filesystem) if paths else pyarrow.schema([])
+            handler.permitted_columns = frozenset(schema.names)
+        yield pyarrow.dataset.FileSystemDataset.from_paths(paths, schema, file_format, filesystem)
+
+
+def _encode_path(part_name: str) -> str:
+    """Keeps pyarrow from taking the name for a home directory or a URI."""
+    return f"./{part_name}" if re.match(r"~|\./|[^/]*:", part_name) else part_name
+
+
+def _read_metadata_size(client: Client, path: str, info: PartInfo) -> int:
+    """Returns 0 for an unreadable file, which the scan reports."""
+    (part,) = client.resolve_parts(info.namespace, [info])
+    if part is None or part.files.get(path, 0) < _TRAILER_BYTES:
+        return 0
+    ((trailer,),) = client.read_ranges(
+        [(part, [FileRange(path, part.files[path] - _TRAILER_BYTES)])]
+    )
+    return _get_footer_size(trailer)
 
 
 def _read_footers(client: Client, path: str, parts: Sequence[PartInfo]) -> list[ColumnarFile]:
@@ -85,11 +110,16 @@ def _get_footer_size(last_bytes: bytes) -> int:
     return int.from_bytes(last_bytes[-_TRAILER_BYTES:-4], "little") + _TRAILER_BYTES
 
 
-def _find_column_chunks(footer: bytes) -> dict[int, str]:
+def _parse_metadata(footer: bytes) -> pyarrow.parquet.FileMetaData | None:
     try:
-        metadata = pyarrow.parquet.read_metadata(pyarrow.BufferReader(footer))
+        return pyarrow.parquet.read_metadata(pyarrow.BufferReader(footer))
     except (pyarrow.ArrowException, OSError):
-        return {}  # The scan reports the error, with the name of the part.
+        return None  # The scan reports the error, with the name of the part.
+
+
+def _find_column_chunks(footer: bytes) -> dict[int, str]:
+    if (metadata := _parse_metadata(footer)) is None:
+        return {}
     columns_by_offset = {}
     for row_group in map(metadata.row_group, range(metadata.num_row_groups)):
         for chunk in map(row_group.column, range(row_group.num_columns)):
@@ -105,10 +135,11 @@ class _TrackedFile(PartFile):
 
 
 class _PartFileSystem(pyarrow.fs.FileSystemHandler):  # type: ignore[misc]
-    """Each path is the name of a part."""
+    """Each path is the result of _encode_path."""
 
     def __init__(self, reader: ColumnReader) -> None:
         self._reader = reader
+        self.permitted_columns: frozenset[str] | None = None
 
     def get_type_name(self) -> str:
         return "deedstore"
@@ -117,9 +148,23 @@ class _PartFileSystem(pyarrow.fs.FileSystemHandler):  # type: ignore[misc]
         return path
 
     def open_input_file(self, path: str) -> pyarrow.NativeFile:
-        read_range = functools.partial(self._reader.read_range, path)
-        file = _TrackedFile(self._reader.get_file_size(path), read_range)
+        part_name = path.removeprefix("./")
+        stored = self._reader.load_file(part_name)
+        self._check_columns(stored)
+        read_range = functools.partial(self._reader.read_range, part_name)
+        file = _TrackedFile(stored.footer_offset + len(stored.footer), read_range)
         return pyarrow.PythonFile(_EXIT_BARRIER.track_object(file), "r")
+
+    def _check_columns(self, file: ColumnarFile) -> None:
+        """pyarrow would omit a column that the schema lacks."""
+        if self.permitted_columns is None or (metadata := _parse_metadata(file.footer)) is None:
+            return
+        for column in metadata.schema.to_arrow_schema().names:
+            if column not in self.permitted_columns:
+                raise ValueError(
+                    f"part {file.part.name!r} has the column {column!r}, which the first part "
+                    "lacks; pass `schema` to open_dataset"
+                )
 
     def _reject_call(self, *_arguments: Any, **_options: Any) -> NoReturn:
         raise NotImplementedError("the file system of a deedstore dataset only opens its files")
