@@ -49,6 +49,7 @@ class Planner {
     receipt_.set_principal(operation_.principal());
     receipt_.set_mutation_digest(operation_.mutation_digest());
     receipt_.set_content_digest(operation_.content_digest());
+    *receipt_.mutable_upload_digests() = operation_.upload_digests();
     if (operation_.has_claim() && operation_.mutations().empty()) {
       *receipt_.mutable_claim() = operation_.claim();
     }

@@ -242,7 +242,7 @@ Task<Result<Outcome>> PoolClient::Submit(Transaction transaction) const {
 Task<Result<Outcome>> PoolClient::CommitForCaller(Transaction transaction) const {
   transaction.principal = trace_ == nullptr ? "" : trace_->principal;
   return service_.CommitForCaller(std::move(transaction), caller_, UnresolvedPolicy::kAbort, trace_,
-                                  /*clears_clone_ttls=*/true);
+                                  {.clears_clone_ttls = true});
 }
 
 Task<Result<Outcome>> PoolClient::Abort(OperationRequest request) const {

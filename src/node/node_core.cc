@@ -22,6 +22,7 @@
 #include "repack/repacker.h"
 #include "routing/claims/id_claims.h"
 #include "routing/outcomes/outcome_decoding.h"
+#include "routing/writes/upload_digests.h"
 #include "runtime/combinators.h"
 #include "runtime/timeout.h"
 #include "unload/unloader.h"
@@ -285,11 +286,12 @@ Task<Status> NodeCore::AdmitRequest(FlowKey key, TimePoint deadline,
 
 Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller,
                                        const pb::DropFence* drop_fence, RequestTrace* trace,
-                                       bool clears_clone_ttls) {
+                                       CommitOptions options) {
   DEED_CO_ASSIGN_OR_RETURN(EncodedTransaction encoded, EncodeTransaction(transaction.mutations));
   encoded.caller = caller;
   encoded.trace = trace;
-  encoded.operation.set_clears_clone_ttls(clears_clone_ttls);
+  encoded.operation.set_clears_clone_ttls(options.clears_clone_ttls);
+  SetUploadIdDigests(options.upload_ids, encoded.operation);
   if (!transaction.principal.empty()) {
     DEED_CO_RETURN_IF_ERROR(ValidateName("principal", transaction.principal, kMaxPrincipalBytes));
     encoded.operation.set_principal(std::move(transaction.principal));

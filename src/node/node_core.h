@@ -9,6 +9,7 @@
 #include "deed/node.h"
 #include "format/control.pb.h"
 #include "gc/collector.h"
+#include "node/commit_options.h"
 #include "node/node_tuning.h"
 #include "peer/fair_queue.h"
 #include "runtime/condition.h"
@@ -56,10 +57,10 @@ class NodeCore {
 
   // If `caller` is set, the operation is sent only while it waits (S92).
   // If it violates `drop_fence`, it is refused without a `mutation_index` (S101). `trace` may be
-  // null. With `clears_clone_ttls`, no Clone passes the TTL of its source on.
+  // null.
   Task<Result<Outcome>> Commit(Transaction transaction, Caller* caller = nullptr,
                                const pb::DropFence* drop_fence = nullptr,
-                               RequestTrace* trace = nullptr, bool clears_clone_ttls = false);
+                               RequestTrace* trace = nullptr, CommitOptions options = {});
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   // The same, for a caller that certainly names the home. It searches no other namespace.

@@ -21,7 +21,8 @@ Task<Status> RespondWithOutcome(ApiRequest& request, const Outcome& outcome) {
   return request.RespondWithJsonText(FormatResult(outcome), GetHttpStatus(outcome), {});
 }
 
-Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutations) {
+Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutations,
+                             std::vector<std::string> upload_ids = {}) {
   // Without an id, the library can replace one that turns out to be below the horizon.
   const auto operation_id =
       request.FindHeader("Idempotency-Key") ? request.operation_id : std::nullopt;
@@ -36,7 +37,8 @@ Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutation
   // A client that has left can still retry, wait or abort if the id is its own.
   Caller* caller = operation_id ? nullptr : request.exchange.GetCaller(HalfClosePolicy::kProbe);
   Result<Outcome> outcome = co_await request.context.service.CommitForCaller(
-      std::move(transaction), caller, UnresolvedPolicy::kKeep, trace);
+      std::move(transaction), caller, UnresolvedPolicy::kKeep, trace,
+      {.upload_ids = std::move(upload_ids)});
   if (has_put && outcome.ok()) {
     const Duration latency = request.GetElapsedTime();
     request.context.monitor.metrics().RecordPublish(latency);
@@ -158,7 +160,8 @@ Task<Status> HandleTransaction(ApiRequest& request) {
     }
   }
   DEED_CO_RETURN_IF_ERROR(CheckStatedSequences(mutations));
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, std::move(mutations)));
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                           co_await Commit(request, std::move(mutations), upload_ids));
   for (const std::string& upload_id : upload_ids) {
     if (outcome.kind == OutcomeKind::kUnresolved) {
       uploads.RemoveAfterCommit(upload_id);

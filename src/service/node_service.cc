@@ -141,11 +141,11 @@ Task<Result<Outcome>> NodeService::Commit(Transaction transaction, RequestTrace*
 
 Task<Result<Outcome>> NodeService::CommitForCaller(Transaction transaction, Caller* caller,
                                                    UnresolvedPolicy policy, RequestTrace* trace,
-                                                   bool clears_clone_ttls) {
+                                                   CommitOptions options) {
   DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
   const auto commit = [&](Caller* checked_caller) {
     return core_.Commit(std::move(transaction), checked_caller, /*drop_fence=*/nullptr, trace,
-                        clears_clone_ttls);
+                        std::move(options));
   };
   if (caller == nullptr) {
     co_return co_await commit(nullptr);

@@ -13,6 +13,7 @@
 
 #include "data/part_reader.h"
 #include "deed/node.h"
+#include "node/commit_options.h"
 #include "peer/fair_queue.h"
 #include "service/async_part_writer.h"
 #include "service/part_cache.h"
@@ -85,10 +86,10 @@ class NodeService {
   Task<Result<Outcome>> Commit(Transaction transaction, RequestTrace* trace = nullptr);
   // S92. Sends the operation only while `caller` waits, and fails with kUnavailable when it leaves.
   // The operation is then aborted in the background, so a retry needs another id. `caller` may be
-  // null. For `clears_clone_ttls`, see NodeCore::Commit.
+  // null.
   Task<Result<Outcome>> CommitForCaller(Transaction transaction, Caller* caller,
                                         UnresolvedPolicy policy, RequestTrace* trace = nullptr,
-                                        bool clears_clone_ttls = false);
+                                        CommitOptions options = {});
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   Task<Result<Outcome>> AbortInHome(OperationRequest request);

@@ -8,6 +8,7 @@
 #include "format/shard_name.h"
 #include "format/size_limits.h"
 #include "routing/outcomes/outcome_decoding.h"
+#include "routing/writes/upload_digests.h"
 
 namespace deed {
 namespace {
@@ -138,6 +139,7 @@ Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<
     }
   }
   operation.set_content_digest(ComputeContentDigest(operation));
+  AddUploadContentDigests(operation);
   co_return Status();
 }
 
@@ -182,11 +184,19 @@ Task<Result<pb::Reply>> Submitter::RunTry(Call& call, IdClaims& claims) {
 }
 
 Result<Outcome> Submitter::ConvertReply(const Call& call, const pb::Reply& reply) {
-  if (!call.MatchesReceipt(reply.receipt())) {
+  const UploadComparison comparison = CompareUploads(call.operation(), reply.receipt());
+  if (!call.MatchesReceipt(reply.receipt()) || comparison == UploadComparison::kDifferent) {
     submitted_uploads_.RecordFinalOutcome(call.uploads, call.CreateKey(), /*is_committed=*/false);
     return MakeError(StatusCode::kOperationIdReused,
                      "operation id {} was already used with other mutations or content",
                      call.id.ToString());
+  }
+  if (comparison == UploadComparison::kUnknown) {
+    return MakeUnresolvedOutcome(
+        call.id, call.home,
+        {StatusCode::kUnavailable,
+         "the operation id has committed another upload_id, whose content cannot be compared with "
+         "that of an unknown one; stage the files on this node, and repeat the request"});
   }
   Outcome outcome = DecodeOutcome(pool_.guard->pool_id(), call.id, call.home, reply);
   outcome.shard_key_delimiter = GetShardKeyDelimiter(maps_.Get(call.home));
