@@ -1,5 +1,6 @@
 #include "extensions/duckdb/attach_settings.h"
 
+#include <algorithm>
 #include <map>
 #include <variant>
 
@@ -26,7 +27,8 @@ void ParseValue(const Value& value, std::chrono::milliseconds* duration) {
 
 }  // namespace
 
-AttachSettings ParseAttachOptions(const std::string& pool_url, const AttachOptions& options) {
+AttachSettings ParseAttachOptions(ClientContext& context, const std::string& pool_url,
+                                  const AttachOptions& options) {
   AttachSettings settings;
   deed::NodeOptions& node = settings.node;
   node.store.pool_url = pool_url;
@@ -74,6 +76,7 @@ AttachSettings ParseAttachOptions(const std::string& pool_url, const AttachOptio
       throw BinderException("Invalid option \"%s\": %s", name, ErrorData(exception).RawMessage());
     }
   }
+  node.cache_directory = FileSystem::GetFileSystem(context).ExpandPath(node.cache_directory);
   node.open_timeout = settings.timeout;
   if (is_transient) {
     node.mode = deed::NodeMode::kTransient;
@@ -81,6 +84,15 @@ AttachSettings ParseAttachOptions(const std::string& pool_url, const AttachOptio
   if (options.access_mode == AccessMode::READ_ONLY) {
     node.mode = deed::NodeMode::kReadOnly;
     settings.merges_in_background = false;
+  }
+  const bool sets_retention = std::ranges::any_of(options.options, [](const auto& option) {
+    return StringUtil::CIEquals(option.first, "gc_retention");
+  });
+  if (sets_retention && node.mode != deed::NodeMode::kServer) {
+    throw BinderException(
+        "The option \"gc_retention\" has no effect with READ_ONLY or TRANSIENT. Set it on a "
+        "server, "
+        "or on a process without these options.");
   }
   return settings;
 }

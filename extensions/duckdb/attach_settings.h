@@ -16,6 +16,7 @@ struct AttachSettings {
 };
 
 // Throws BinderException for an unknown option or an invalid value.
-AttachSettings ParseAttachOptions(const std::string& pool_url, const AttachOptions& options);
+AttachSettings ParseAttachOptions(ClientContext& context, const std::string& pool_url,
+                                  const AttachOptions& options);
 
 }  // namespace duckdb::deedstore

@@ -7,6 +7,7 @@
 #include "duckdb/parser/parsed_data/attach_info.hpp"
 #include "duckdb/planner/operator/logical_simple.hpp"
 #include "duckdb/storage/storage_extension.hpp"
+#include "extensions/duckdb/commit_statement.h"
 #include "extensions/duckdb/part_file_system.h"
 #include "extensions/duckdb/sql_functions.h"
 #include "extensions/duckdb/transaction_manager.h"
@@ -38,7 +39,7 @@ unique_ptr<Catalog> AttachPool(optional_ptr<StorageExtensionInfo> /*storage_info
   }
   const size_t url_offset = info.path.starts_with(kPoolUrlPrefix) ? kPoolUrlPrefix.size() : 0;
   return make_uniq<PoolCatalog>(database,
-                                ParseAttachOptions(info.path.substr(url_offset), options));
+                                ParseAttachOptions(context, info.path.substr(url_offset), options));
 }
 
 void RegisterExtension(ExtensionLoader& loader) {
@@ -51,6 +52,7 @@ void RegisterExtension(ExtensionLoader& loader) {
   };
   instance.config.storage_extensions[kCatalogType] = std::move(storage);
   instance.config.optimizer_extensions.emplace_back().optimize_function = PrefixPoolUrl;
+  instance.config.optimizer_extensions.emplace_back().optimize_function = ReplaceCommitOperator;
   instance.GetFileSystem().RegisterSubSystem(CreatePartFileSystem());
   RegisterSqlFunctions(loader);
 }

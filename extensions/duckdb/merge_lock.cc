@@ -1,6 +1,10 @@
 #include "extensions/duckdb/merge_lock.h"
 
+#include <algorithm>
 #include <chrono>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
 #include <utility>
 
 #include "extensions/duckdb/stoppable_sleep.h"
@@ -23,6 +27,25 @@ deed::Outcome CommitOrThrow(Pool& pool, std::vector<deed::Mutation> mutations) {
     CheckStatus({deed::StatusCode::kUnavailable, "cannot lock the merges: " + outcome.message});
   }
   return outcome;
+}
+
+deed::Result<deed::Outcome> CommitUnlessStopped(Pool& pool, deed::Mutation mutation,
+                                                const std::stop_token& stop_token) {
+  struct Reply {
+    std::mutex mutex;
+    std::condition_variable_any condition;
+    std::optional<deed::Result<deed::Outcome>> outcome;
+  };
+  const auto reply = std::make_shared<Reply>();
+  pool.node().CommitAsync({.mutations = {std::move(mutation)}, .timeout = pool.timeout()},
+                          [reply](deed::Result<deed::Outcome> outcome) {
+                            const std::lock_guard lock(reply->mutex);
+                            reply->outcome = std::move(outcome);
+                            reply->condition.notify_one();
+                          });
+  std::unique_lock lock(reply->mutex);
+  reply->condition.wait(lock, stop_token, [&] { return reply->outcome.has_value(); });
+  return reply->outcome.value_or(deed::Outcome{.kind = deed::OutcomeKind::kUnresolved});
 }
 
 std::unique_ptr<MergeLock> AdoptLock(Pool& pool, const deed::Outcome& outcome) {
@@ -64,6 +87,21 @@ std::unique_ptr<MergeLock> MergeLock::AcquirePause(Pool& pool, const std::string
 
 bool MergeLock::IsPause(const deed::PartInfo& part) { return part.name.starts_with(kPausePrefix); }
 
+bool MergeLock::IsClaim(const std::string& part_name) {
+  return std::ranges::any_of(kSizeClasses, [&](const SizeClass& size_class) {
+    return part_name == size_class.claim_name;
+  });
+}
+
+void MergeLock::RemoveIfExpired(Pool& pool, const std::string& namespace_name,
+                                const deed::PartInfo& part) {
+  if (pool.MeasureVersionAge(namespace_name, part) > kLockTtl) {
+    std::ignore = CommitOrThrow(pool, {deed::Remove{.namespace_name = namespace_name,
+                                                    .name = part.name,
+                                                    .if_version = part.version}});
+  }
+}
+
 MergeLock::MergeLock(Pool& pool, deed::BoundName part)
     : pool_(pool),
       part_(std::move(part)),
@@ -72,7 +110,8 @@ MergeLock::MergeLock(Pool& pool, deed::BoundName part)
 MergeLock::~MergeLock() {
   // If the removal fails, the part expires.
   if (!is_released_) {
-    std::ignore = pool_.Commit({PrepareRelease()});
+    pool_.node().CommitAsync({.mutations = {PrepareRelease()}, .timeout = pool_.timeout()},
+                             [](const deed::Result<deed::Outcome>&) {});
   }
 }
 
@@ -91,7 +130,9 @@ void MergeLock::RenewUntilStopped(const std::stop_token& stop_token) {
   while (SleepUnlessStopped(stop_token, kLockTtl / 3)) {
     deed::Put renewal = CreateLockPut(part_.namespace_name, part_.name);
     renewal.if_version = part_.version;
-    const auto outcome = pool_.Commit({renewal});
+    // The release of a pause needs no version, so it does not wait for a renewal.
+    const auto outcome = CommitUnlessStopped(pool_, std::move(renewal),
+                                             IsClaim(part_.name) ? std::stop_token() : stop_token);
     if (!outcome.ok() || outcome->kind != deed::OutcomeKind::kCommitted) {
       return;
     }

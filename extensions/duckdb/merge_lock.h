@@ -30,7 +30,7 @@ inline constexpr std::array<SizeClass, 2> kSizeClasses = {
     {{"merge/small", 0, uint64_t{1} << 20},
      {"merge/large", uint64_t{1} << 20, uint64_t{64} << 20}}};
 
-// An empty part with a TTL, which is renewed until the destructor removes it.
+// An empty part with a TTL, which is renewed until the destructor starts its removal.
 class MergeLock {
  public:
   // Returns null if another process has the claim, or the table is gone.
@@ -41,6 +41,11 @@ class MergeLock {
   static std::unique_ptr<MergeLock> AcquirePause(Pool& pool, const std::string& namespace_name);
 
   static bool IsPause(const deed::PartInfo& part);
+  static bool IsClaim(const std::string& part_name);
+  // Removes the lock once this process has seen its version for longer than the TTL. A transient
+  // leader removes no expired part.
+  static void RemoveIfExpired(Pool& pool, const std::string& namespace_name,
+                              const deed::PartInfo& part);
 
   MergeLock(Pool& pool, deed::BoundName part);
   ~MergeLock();

@@ -14,6 +14,16 @@ constexpr char kNamespacePrefix[] = "main.";
 constexpr char kDefinitionAttribute[] = "duckdb_table";
 constexpr size_t kMaxDecodedTableCount = 10'000;
 constexpr size_t kMaxConcurrentReadCount = 256;
+constexpr std::chrono::minutes kMaxMeasuredVersionAge{10};
+
+// `start_call` gets the callback of an asynchronous method of the node.
+template <typename T>
+std::future<deed::Result<T>> StartCall(const auto& start_call) {
+  const auto promise = std::make_shared<std::promise<deed::Result<T>>>();
+  auto future = promise->get_future();
+  start_call([promise](deed::Result<T> result) { promise->set_value(std::move(result)); });
+  return future;
+}
 
 }  // namespace
 
@@ -21,14 +31,13 @@ std::string GetNamespaceName(const std::string& table_name) {
   return kNamespacePrefix + StringUtil::Lower(table_name);
 }
 
-std::string GetIdentityPartName(const TableDefinition& definition) {
-  return "table/" + definition.id;
+std::string GetTableName(const std::string& namespace_name) {
+  return namespace_name.substr(std::string_view(kNamespacePrefix).size());
 }
 
-bool HasIdentityPart(const std::vector<deed::PartInfo>& listing,
-                     const TableDefinition& definition) {
-  return std::ranges::binary_search(listing, GetIdentityPartName(definition), {},
-                                    &deed::PartInfo::name);
+bool IsValidNamespaceName(const std::string& namespace_name) {
+  return namespace_name.size() <= deed::kMaxNamespaceBytes &&
+         namespace_name.find('\0') == std::string::npos && Value::StringIsValid(namespace_name);
 }
 
 deed::NamespaceProperties CreateProperties(const TableDefinition& definition,
@@ -47,23 +56,22 @@ void CheckStatus(const deed::Status& status) {
 Pool::Pool(const deed::NodeOptions& options, std::chrono::milliseconds timeout)
     : node_(GetValueOrThrow(deed::Node::Open(options))), timeout_(timeout) {}
 
-std::vector<std::shared_ptr<const StoredTable>> Pool::ReadTables(
-    ClientContext& context, const std::vector<std::string>& namespace_names) {
-  using Reply = deed::Result<deed::VersionedProperties>;
-  std::vector<std::shared_ptr<const StoredTable>> tables;
-  std::deque<std::future<Reply>> replies;
+std::map<std::string, Pool::TableResult> Pool::ReadTables(
+    ClientContext& context, const std::set<std::string>& namespace_names) {
+  std::map<std::string, TableResult> tables;
+  std::deque<std::pair<std::string, std::future<deed::Result<deed::VersionedProperties>>>> replies;
   const auto decode_oldest_reply = [&] {
-    tables.push_back(DecodeTable(context, namespace_names[tables.size()], replies.front().get()));
+    auto& [namespace_name, reply] = replies.front();
+    tables.emplace(namespace_name, DecodeTable(context, namespace_name, reply.get()));
     replies.pop_front();
   };
   for (const std::string& namespace_name : namespace_names) {
     if (replies.size() == kMaxConcurrentReadCount) {
       decode_oldest_reply();
     }
-    const auto promise = std::make_shared<std::promise<Reply>>();
-    replies.push_back(promise->get_future());
-    node_->GetPropertiesAsync(namespace_name, timeout_,
-                              [promise](Reply reply) { promise->set_value(std::move(reply)); });
+    replies.emplace_back(namespace_name, StartCall<deed::VersionedProperties>([&](auto callback) {
+                           node_->GetPropertiesAsync(namespace_name, timeout_, std::move(callback));
+                         }));
   }
   while (!replies.empty()) {
     decode_oldest_reply();
@@ -71,19 +79,25 @@ std::vector<std::shared_ptr<const StoredTable>> Pool::ReadTables(
   return tables;
 }
 
-std::shared_ptr<const StoredTable> Pool::DecodeTable(
-    ClientContext& context, const std::string& namespace_name,
-    deed::Result<deed::VersionedProperties> result) {
-  // DuckDB looks up a file path as a table first, and a path need not be a valid namespace name.
-  using enum deed::StatusCode;
-  const deed::StatusCode code = result.code();
-  if (code == kNotFound || code == kInvalidArgument || code == kTooLarge) {
-    return nullptr;
+std::shared_ptr<const StoredTable> Pool::ReadTable(ClientContext& context,
+                                                   const std::string& namespace_name) {
+  return GetValueOrThrow(
+      DecodeTable(context, namespace_name, node_->GetProperties(namespace_name, timeout_)));
+}
+
+Pool::TableResult Pool::DecodeTable(ClientContext& context, const std::string& namespace_name,
+                                    deed::Result<deed::VersionedProperties> result) {
+  const std::shared_ptr<const StoredTable> no_table;
+  if (result.code() == deed::StatusCode::kNotFound) {
+    return no_table;
   }
-  deed::VersionedProperties stored = GetValueOrThrow(std::move(result));
+  if (!result.ok()) {
+    return result.status();
+  }
+  deed::VersionedProperties stored = *std::move(result);
   const auto text = stored.properties.attributes.find(kDefinitionAttribute);
   if (text == stored.properties.attributes.end()) {
-    return nullptr;
+    return no_table;
   }
   {
     const std::lock_guard lock(mutex_);
@@ -92,10 +106,17 @@ std::shared_ptr<const StoredTable> Pool::DecodeTable(
       return entry->second;
     }
   }
-  TableDefinition definition = TableDefinition::Decode(context, text->second);
+  TableDefinition definition;
+  try {
+    definition = TableDefinition::Decode(context, text->second);
+  } catch (const std::exception& exception) {
+    return deed::Status(deed::StatusCode::kUnsupportedFormat,
+                        "the table definition of namespace \"" + namespace_name +
+                            "\" cannot be read: " + ErrorData(exception).RawMessage());
+  }
   // A restore, a snapshot or an import can copy the properties into another namespace.
   if (GetNamespaceName(definition.name) != namespace_name) {
-    definition.name = namespace_name.substr(std::string_view(kNamespacePrefix).size());
+    definition.name = GetTableName(namespace_name);
   }
   auto table =
       std::make_shared<const StoredTable>(stored.version, stored.properties, std::move(definition));
@@ -107,7 +128,7 @@ std::shared_ptr<const StoredTable> Pool::DecodeTable(
   return table;
 }
 
-std::vector<std::string> Pool::ListNamespaces() {
+std::set<std::string> Pool::ListNamespaces() {
   std::vector<std::string> names;
   deed::ListOptions options{.prefix = kNamespacePrefix, .limit = deed::kMaxListLimit};
   while (true) {
@@ -120,19 +141,39 @@ std::vector<std::string> Pool::ListNamespaces() {
   }
   // No table name selects a namespace with an upper-case letter.
   std::erase_if(names, [](const std::string& name) { return name != StringUtil::Lower(name); });
-  return names;
+  return {names.begin(), names.end()};
 }
 
-std::vector<deed::PartInfo> Pool::ListParts(const std::string& namespace_name,
-                                            bool include_attributes) {
-  std::vector<deed::PartInfo> parts;
-  deed::ListOptions options{.limit = deed::kMaxListLimit, .include_attributes = include_attributes};
+PartListing Pool::ListParts(const std::string& namespace_name, bool include_attributes,
+                            std::string revision) {
+  PartListing listing;
+  deed::ListOptions options{.limit = deed::kMaxListLimit,
+                            .revision = std::move(revision),
+                            .include_attributes = include_attributes};
   do {
     auto page = GetValueOrThrow(node_->ListParts(namespace_name, options, timeout_));
-    std::ranges::move(page.parts, std::back_inserter(parts));
+    std::ranges::move(page.parts, std::back_inserter(listing.parts));
+    listing.revision = std::move(page.revision);
     options.page_token = std::move(page.next_page_token);
+    options.revision.clear();
   } while (!options.page_token.empty());
-  return parts;
+  return listing;
+}
+
+std::future<deed::Result<deed::PartPage>> Pool::StartRevisionRead(
+    const std::string& namespace_name) {
+  return StartCall<deed::PartPage>([&](auto callback) {
+    node_->ListPartsAsync(namespace_name, {.limit = 1}, timeout_, std::move(callback));
+  });
+}
+
+std::chrono::steady_clock::duration Pool::MeasureVersionAge(const std::string& namespace_name,
+                                                            const deed::PartInfo& part) {
+  const std::lock_guard lock(mutex_);
+  const auto now = std::chrono::steady_clock::now();
+  std::erase_if(first_read_times_,
+                [&](const auto& entry) { return now - entry.second > kMaxMeasuredVersionAge; });
+  return now - first_read_times_.try_emplace({namespace_name, part.version}, now).first->second;
 }
 
 deed::Result<deed::Outcome> Pool::Commit(std::vector<deed::Mutation> mutations) {

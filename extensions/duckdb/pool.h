@@ -2,10 +2,12 @@
 #pragma once
 
 #include <chrono>
+#include <future>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -19,13 +21,13 @@ namespace duckdb::deedstore {
 inline constexpr char kDataPartPrefix[] = "data/";
 inline constexpr char kDataFilePath[] = "data.parquet";
 inline constexpr char kRowCountAttribute[] = "row_count";
+inline constexpr char kTableIdAttribute[] = "table_id";
+inline constexpr char kIdentityPartPrefix[] = "table/";  // See table_identity.h.
 
 std::string GetNamespaceName(const std::string& table_name);
-
-// A table has an empty part with this name. The definition and the parts are read at different
-// instants, and this part proves that the table was not dropped or renamed between them.
-std::string GetIdentityPartName(const TableDefinition& definition);
-bool HasIdentityPart(const std::vector<deed::PartInfo>& listing, const TableDefinition& definition);
+std::string GetTableName(const std::string& namespace_name);  // In lower case.
+// DuckDB looks up a file path as a table first, and a path need not give a valid name.
+bool IsValidNamespaceName(const std::string& namespace_name);
 
 deed::NamespaceProperties CreateProperties(const TableDefinition& definition,
                                            deed::NamespaceProperties previous = {});
@@ -44,6 +46,12 @@ struct StoredTable {
   TableDefinition definition;
 };
 
+// All parts of one revision, sorted by name.
+struct PartListing {
+  std::string revision;
+  std::vector<deed::PartInfo> parts;
+};
+
 // Thread-safe. All reads are linearizable.
 class Pool {
  public:
@@ -54,27 +62,39 @@ class Pool {
 
   std::string CreateUniqueName() { return node_->CreateOperationId().ToString(); }
 
-  // Returns null for each namespace that has no table.
-  std::vector<std::shared_ptr<const StoredTable>> ReadTables(
-      ClientContext& context, const std::vector<std::string>& namespace_names);
+  // A result is null if its namespace has no table.
+  using TableResult = deed::Result<std::shared_ptr<const StoredTable>>;
+  std::map<std::string, TableResult> ReadTables(ClientContext& context,
+                                                const std::set<std::string>& namespace_names);
+  std::shared_ptr<const StoredTable> ReadTable(ClientContext& context,
+                                               const std::string& namespace_name);
 
-  std::vector<std::string> ListNamespaces();
+  std::set<std::string> ListNamespaces();
 
-  // Returns all parts of one revision, sorted by name.
-  std::vector<deed::PartInfo> ListParts(const std::string& namespace_name, bool include_attributes);
+  // An empty `revision` selects the current one.
+  PartListing ListParts(const std::string& namespace_name, bool include_attributes,
+                        std::string revision = {});
+  // The page has the current revision.
+  std::future<deed::Result<deed::PartPage>> StartRevisionRead(const std::string& namespace_name);
+
+  // Returns the time since the first call that had this version of the part.
+  std::chrono::steady_clock::duration MeasureVersionAge(const std::string& namespace_name,
+                                                        const deed::PartInfo& part);
 
   deed::Result<deed::Outcome> Commit(std::vector<deed::Mutation> mutations);
 
  private:
-  std::shared_ptr<const StoredTable> DecodeTable(ClientContext& context,
-                                                 const std::string& namespace_name,
-                                                 deed::Result<deed::VersionedProperties> result);
+  TableResult DecodeTable(ClientContext& context, const std::string& namespace_name,
+                          deed::Result<deed::VersionedProperties> result);
 
   std::unique_ptr<deed::Node> node_;
   std::chrono::milliseconds timeout_;
   std::mutex mutex_;
   // Saves only the parsing of types. An entry is used if a read has just returned its version.
   std::map<std::string, std::shared_ptr<const StoredTable>> decoded_tables_;
+  // By namespace name and version.
+  std::map<std::pair<std::string, std::string>, std::chrono::steady_clock::time_point>
+      first_read_times_;
 };
 
 }  // namespace duckdb::deedstore

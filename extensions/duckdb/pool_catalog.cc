@@ -56,11 +56,11 @@ MergeStatistics PoolCatalog::GetMergeStatistics() {
           .last_error = small.last_error.empty() ? large.last_error : small.last_error};
 }
 
-DatabaseSize PoolCatalog::GetDatabaseSize(ClientContext& context) {
-  auto& transaction = SqlTransaction::GetCurrent(context, *this);
+DatabaseSize PoolCatalog::GetDatabaseSize(ClientContext& /*context*/) {
   DatabaseSize size;
-  for (const TableEntry* table : transaction.ListTables()) {
-    for (const auto& part : transaction.ListParts(*table)) {
+  for (const std::string& namespace_name : pool_.ListNamespaces()) {
+    for (const auto& part :
+         SelectDataParts(pool_.ListParts(namespace_name, /*include_attributes=*/false).parts)) {
       size.bytes += part->info.size;
     }
   }
@@ -90,16 +90,16 @@ optional_ptr<CatalogEntry> PoolCatalog::CreateSchema(CatalogTransaction /*transa
   throw CatalogException::EntryAlreadyExists(CatalogType::SCHEMA_ENTRY, info.schema);
 }
 
-PhysicalOperator& PoolCatalog::PlanCreateTableAs(ClientContext& /*context*/,
+PhysicalOperator& PoolCatalog::PlanCreateTableAs(ClientContext& context,
                                                  PhysicalPlanGenerator& planner,
                                                  LogicalCreateTable& create,
                                                  PhysicalOperator& input) {
   WritePlan plan{.new_table = std::move(create.info), .new_values = ReferenceAllColumns(input)};
-  return CreateWriteOperator(planner, std::move(plan), input);
+  return CreateWriteOperator(context, planner, std::move(plan), input);
 }
 
-PhysicalOperator& PoolCatalog::PlanInsert(ClientContext& /*context*/,
-                                          PhysicalPlanGenerator& planner, LogicalInsert& insert,
+PhysicalOperator& PoolCatalog::PlanInsert(ClientContext& context, PhysicalPlanGenerator& planner,
+                                          LogicalInsert& insert,
                                           optional_ptr<PhysicalOperator> input) {
   if (insert.return_chunk) {
     ThrowUnsupported("RETURNING");
@@ -113,12 +113,11 @@ PhysicalOperator& PoolCatalog::PlanInsert(ClientContext& /*context*/,
   }
   WritePlan plan{.table = &insert.table.Cast<TableEntry>(),
                  .new_values = ReferenceAllColumns(*input)};
-  return CreateWriteOperator(planner, std::move(plan), *input);
+  return CreateWriteOperator(context, planner, std::move(plan), *input);
 }
 
-PhysicalOperator& PoolCatalog::PlanDelete(ClientContext& /*context*/,
-                                          PhysicalPlanGenerator& planner, LogicalDelete& deletion,
-                                          PhysicalOperator& input) {
+PhysicalOperator& PoolCatalog::PlanDelete(ClientContext& context, PhysicalPlanGenerator& planner,
+                                          LogicalDelete& deletion, PhysicalOperator& input) {
   if (deletion.return_chunk) {
     ThrowUnsupported("RETURNING");
   }
@@ -126,12 +125,11 @@ PhysicalOperator& PoolCatalog::PlanDelete(ClientContext& /*context*/,
   for (const auto& expression : deletion.expressions) {
     plan.row_id_indexes.push_back(expression->Cast<BoundReferenceExpression>().index);
   }
-  return CreateWriteOperator(planner, std::move(plan), input);
+  return CreateWriteOperator(context, planner, std::move(plan), input);
 }
 
-PhysicalOperator& PoolCatalog::PlanUpdate(ClientContext& /*context*/,
-                                          PhysicalPlanGenerator& planner, LogicalUpdate& update,
-                                          PhysicalOperator& input) {
+PhysicalOperator& PoolCatalog::PlanUpdate(ClientContext& context, PhysicalPlanGenerator& planner,
+                                          LogicalUpdate& update, PhysicalOperator& input) {
   if (update.return_chunk) {
     ThrowUnsupported("RETURNING");
   }
@@ -145,7 +143,7 @@ PhysicalOperator& PoolCatalog::PlanUpdate(ClientContext& /*context*/,
     plan.new_values[column] =
         std::move(is_default ? update.bound_defaults[column] : update.expressions[index]);
   }
-  return CreateWriteOperator(planner, std::move(plan), input);
+  return CreateWriteOperator(context, planner, std::move(plan), input);
 }
 
 }  // namespace duckdb::deedstore

@@ -147,6 +147,7 @@ void RowWriter::FinishPart() {
   parquet_.copy_to_finalize(context_, *open->bind_data, *open->global_state);
   open->part.upload = GetValueOrThrow(open->part_writer->Finish());
   deed::Attributes& attributes = open->part.info.attributes.emplace();
+  attributes[kTableIdAttribute] = definition_.id;
   attributes[kRowCountAttribute] = std::to_string(open->row_count);
   for (idx_t index = 0; index < open->bounds.size(); ++index) {
     open->bounds[index].WriteAttributes(index, attributes);

@@ -2,9 +2,11 @@
 
 #include <utility>
 
+#include "duckdb/catalog/similar_catalog_entry.hpp"
 #include "duckdb/common/enum_util.hpp"
 #include "duckdb/parser/parsed_data/drop_info.hpp"
 #include "duckdb/planner/parsed_data/bound_create_table_info.hpp"
+#include "extensions/duckdb/appender_guard.h"
 #include "extensions/duckdb/pool_catalog.h"
 #include "extensions/duckdb/table_entry.h"
 
@@ -40,8 +42,31 @@ SchemaEntry::Entry SchemaEntry::LookupEntry(CatalogTransaction transaction,
   if (lookup.GetCatalogType() != CatalogType::TABLE_ENTRY) {
     return nullptr;
   }
-  return SqlTransaction::GetCurrent(transaction.GetContext(), catalog)
-      .FindTable(lookup.GetEntryName());
+  auto& current = SqlTransaction::GetCurrent(transaction.GetContext(), catalog);
+  current.CommitBeforeTemporaryTables();  // Every statement that writes has such a lookup.
+  TableEntry* entry = current.FindTable(lookup.GetEntryName());
+  if (entry != nullptr && IsAppenderFlush(transaction.GetContext())) {
+    current.BeginAppenderFlush();
+  }
+  return entry;
+}
+
+// The default implementation would add all definitions to what the transaction has read.
+SimilarCatalogEntry SchemaEntry::GetSimilarEntry(CatalogTransaction /*transaction*/,
+                                                 const EntryLookupInfo& lookup) {
+  SimilarCatalogEntry best;
+  if (lookup.GetCatalogType() != CatalogType::TABLE_ENTRY) {
+    return best;
+  }
+  for (const std::string& namespace_name : catalog.Cast<PoolCatalog>().pool().ListNamespaces()) {
+    const std::string table_name = GetTableName(namespace_name);
+    const double score = StringUtil::SimilarityRating(table_name, lookup.GetEntryName());
+    if (score > best.score && !StringUtil::CIEquals(table_name, lookup.GetEntryName())) {
+      best.name = table_name;
+      best.score = score;
+    }
+  }
+  return best;
 }
 
 void SchemaEntry::Scan(ClientContext& context, CatalogType type, const Visitor& visit) {

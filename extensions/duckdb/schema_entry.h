@@ -22,6 +22,8 @@ class SchemaEntry : public SchemaCatalogEntry {
   TableEntry* PublishTable(ClientContext& context, TableDefinition definition,
                            OnCreateConflict on_conflict);
   Entry LookupEntry(CatalogTransaction transaction, const EntryLookupInfo& lookup) override;
+  SimilarCatalogEntry GetSimilarEntry(CatalogTransaction transaction,
+                                      const EntryLookupInfo& lookup) override;
   void Scan(ClientContext& context, CatalogType type, const Visitor& visit) override;
   // Entries exist only within a transaction.
   void Scan(CatalogType /*type*/, const Visitor& /*visit*/) override {}

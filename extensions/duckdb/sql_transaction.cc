@@ -3,11 +3,20 @@
 #include <set>
 #include <utility>
 
+#include "duckdb/main/client_data.hpp"
+#include "duckdb/transaction/meta_transaction.hpp"
+#include "extensions/duckdb/appender_guard.h"
+#include "extensions/duckdb/commit_statement.h"
 #include "extensions/duckdb/pool_catalog.h"
+#include "extensions/duckdb/row_writer.h"
 #include "extensions/duckdb/table_entry.h"
+#include "extensions/duckdb/table_identity.h"
 
 namespace duckdb::deedstore {
 namespace {
+
+// For each table. The limit of a commit is 128 MiB, for up to 16 tables.
+constexpr uint64_t kMaxSmallPartTotalBytes = uint64_t{4} << 20;
 
 void CheckOutcome(const deed::Outcome& outcome, const std::string& database_name) {
   if (outcome.kind == deed::OutcomeKind::kRefused) {
@@ -32,37 +41,42 @@ SqlTransaction& SqlTransaction::GetCurrent(ClientContext& context, Catalog& cata
 
 SqlTransaction::SqlTransaction(TransactionManager& manager, ClientContext& context,
                                PoolCatalog& catalog)
-    : Transaction(manager, context), client_(context), catalog_(catalog), pool_(catalog.pool()) {}
+    : Transaction(manager, context),
+      client_(context),
+      catalog_(catalog),
+      pool_(catalog.pool()),
+      snapshot_(context, pool_, catalog.GetAttached()) {}
 
 SqlTransaction::~SqlTransaction() = default;
 
-void SqlTransaction::LoadTables(std::vector<std::string> namespace_names) {
-  std::erase_if(namespace_names, [&](const std::string& name) { return tables_.contains(name); });
-  const auto stored_tables = pool_.ReadTables(client_, namespace_names);
-  for (size_t index = 0; index < stored_tables.size(); ++index) {
-    TableState& state = tables_[namespace_names[index]];
-    state.stored = stored_tables[index];
+SqlTransaction::TableState& SqlTransaction::LoadTable(const std::string& namespace_name) {
+  if (!tables_.contains(namespace_name)) {
+    TableState state{.stored = snapshot_.ReadTable(namespace_name)};
     if (state.stored) {
       state.entry = CreateEntry({state.stored, &state.stored->definition});
     }
+    tables_.emplace(namespace_name, std::move(state));
   }
+  return tables_.at(namespace_name);
 }
 
 TableEntry* SqlTransaction::CreateEntry(std::shared_ptr<const TableDefinition> definition) {
-  entries_.push_back(std::make_unique<TableEntry>(catalog_, *this, std::move(definition)));
+  const auto info = definition->CreateCatalogInfo(catalog_.schema());
+  AddAppenderGuard(client_, *info, lifetime_);
+  entries_.push_back(std::make_unique<TableEntry>(catalog_, *this, *info, std::move(definition)));
   return entries_.back().get();
 }
 
 TableEntry* SqlTransaction::FindTable(const std::string& table_name) {
   const std::lock_guard lock(mutex_);
-  const std::string namespace_name = GetNamespaceName(table_name);
-  LoadTables({namespace_name});
-  return tables_.at(namespace_name).entry;
+  return LoadTable(GetNamespaceName(table_name)).entry;
 }
 
 std::vector<TableEntry*> SqlTransaction::ListTables() {
   const std::lock_guard lock(mutex_);
-  LoadTables(pool_.ListNamespaces());
+  for (const std::string& namespace_name : snapshot_.ListNamespaces()) {
+    LoadTable(namespace_name);
+  }
   std::vector<TableEntry*> entries;
   for (const auto& [namespace_name, state] : tables_) {
     if (state.entry != nullptr) {
@@ -89,6 +103,14 @@ SqlTransaction::TableState& SqlTransaction::BeginModification(const TableEntry& 
   return state;
 }
 
+void SqlTransaction::RequireIdentity(TableState& state) {
+  if (state.stored && !std::exchange(state.requires_identity, true)) {
+    identity_requirements_[mutations_.size()] = state.entry->definition();
+    mutations_.emplace_back(deed::Require{state.entry->namespace_name(),
+                                          GetIdentityPartName(*state.entry->definition())});
+  }
+}
+
 SqlTransaction::TableState& SqlTransaction::CreateNamespace(TableDefinition definition,
                                                             deed::NamespaceProperties properties) {
   if (FindTable(definition.name) != nullptr) {
@@ -97,12 +119,14 @@ SqlTransaction::TableState& SqlTransaction::CreateNamespace(TableDefinition defi
   const std::string namespace_name = GetNamespaceName(definition.name);
   TableState& state = tables_.at(namespace_name);
   // DROP TABLE would remove the parts of another program.
-  if (!state.is_modified &&
-      !GetValueOrThrow(pool_.node().ListParts(namespace_name, {.limit = 1}, pool_.timeout()))
-           .parts.empty() &&
-      !pool_.ReadTables(client_, {namespace_name})[0]) {
-    throw CatalogException("The namespace \"%s\" has parts that belong to no table",
-                           namespace_name);
+  if (!state.is_modified) {
+    const bool has_parts =
+        !GetValueOrThrow(pool_.node().ListParts(namespace_name, {.limit = 1}, pool_.timeout()))
+             .parts.empty();
+    if (has_parts && !pool_.ReadTable(client_, namespace_name)) {
+      throw CatalogException("The namespace \"%s\" has parts that belong to no table",
+                             namespace_name);
+    }
   }
   mutations_.emplace_back(
       deed::SetProperties{namespace_name, CreateProperties(definition, std::move(properties))});
@@ -115,9 +139,9 @@ SqlTransaction::TableState& SqlTransaction::CreateNamespace(TableDefinition defi
 TableEntry& SqlTransaction::CreateTable(TableDefinition definition) {
   const std::lock_guard lock(mutex_);
   TableState& state = CreateNamespace(std::move(definition), {});
-  mutations_.emplace_back(deed::Put{.namespace_name = state.entry->namespace_name(),
-                                    .name = GetIdentityPartName(*state.entry->definition()),
-                                    .is_empty = true});
+  mutations_.emplace_back(CreateIdentityPut(state.entry->namespace_name(),
+                                            *state.entry->definition(),
+                                            /*is_new_table=*/true));
   state.committed_parts.emplace();
   return *state.entry;
 }
@@ -125,6 +149,9 @@ TableEntry& SqlTransaction::CreateTable(TableDefinition definition) {
 void SqlTransaction::AlterTable(const TableEntry& entry, TableDefinition definition) {
   const std::lock_guard lock(mutex_);
   TableState& state = BeginModification(entry);
+  RequireIdentity(state);
+  mutations_.emplace_back(
+      CreateIdentityPut(entry.namespace_name(), definition, /*is_new_table=*/false));
   mutations_.emplace_back(
       deed::SetProperties{.namespace_name = entry.namespace_name(),
                           .properties = CreateProperties(definition, state.GetProperties()),
@@ -149,7 +176,7 @@ void SqlTransaction::RenameTable(const TableEntry& entry, const std::string& new
   auto set = std::get<deed::SetProperties>(mutations_.back());
   BeginModification(entry);
   mutations_.emplace_back(deed::Snapshot{entry.namespace_name(), GetNamespaceName(new_name)});
-  DropTable(entry);
+  DeleteNamespace(entry);
   if (is_first_change) {
     // The rename itself requires that the target is absent.
     set.overwrite = true;
@@ -161,6 +188,29 @@ void SqlTransaction::RenameTable(const TableEntry& entry, const std::string& new
 
 void SqlTransaction::DropTable(const TableEntry& entry) {
   const std::lock_guard lock(mutex_);
+  if (const TableState& state = GetState(entry); state.stored && state.committed_parts) {
+    RequireSameRows(entry);
+  }
+  DeleteNamespace(entry);
+}
+
+void SqlTransaction::RequireSameRows(const TableEntry& entry) {
+  PauseMerges(entry);
+  const DataParts parts = ListParts(entry);
+  BeginModification(entry);
+  for (const auto& part : parts) {
+    if (!part->upload) {
+      mutations_.emplace_back(part->CreateRemoval(entry.namespace_name()));
+    }
+  }
+  // No server id starts with a new name, so this requires that no other data part exists. The undo
+  // of the deletion still has all parts, since it keeps the state before the whole transaction.
+  mutations_.emplace_back(deed::Drop{.namespace_name = entry.namespace_name(),
+                                     .prefix = kDataPartPrefix,
+                                     .if_owner_prefix = pool_.CreateUniqueName()});
+}
+
+void SqlTransaction::DeleteNamespace(const TableEntry& entry) {
   TableState& state = BeginModification(entry);
   mutations_.emplace_back(deed::DeleteNamespace{.namespace_name = entry.namespace_name()});
   state.entry = nullptr;
@@ -174,17 +224,25 @@ void SqlTransaction::PauseMerges(const TableEntry& entry) {
     return;
   }
   state.pause = MergeLock::AcquirePause(pool_, entry.namespace_name());
+  // The transaction has removed no part yet, since that needs the pause.
+  if (state.pause && snapshot_.FollowMerges(entry.namespace_name()) && state.committed_parts) {
+    state.committed_parts = SelectDataParts(snapshot_.ListParts(entry.namespace_name()));
+  }
+}
+
+void SqlTransaction::AnnounceScan(const TableEntry& entry) {
+  const std::lock_guard lock(mutex_);
+  if (const TableState& state = GetState(entry); state.stored && !state.committed_parts) {
+    snapshot_.AnnounceScan(entry.namespace_name());
+  }
 }
 
 DataParts SqlTransaction::ListParts(const TableEntry& entry) {
   const std::lock_guard lock(mutex_);
   TableState& state = GetState(entry);
   if (!state.committed_parts) {
-    auto listing = pool_.ListParts(entry.namespace_name(), /*include_attributes=*/true);
-    if (!HasIdentityPart(listing, *entry.definition())) {
-      throw TransactionException(
-          "deed_conflict: another transaction has dropped or renamed table \"%s\"", entry.name);
-    }
+    auto listing = snapshot_.ListParts(entry.namespace_name());
+    CheckIdentity(listing, *entry.definition());
     state.committed_parts = SelectDataParts(std::move(listing));
   }
   DataParts parts = *state.committed_parts;
@@ -199,6 +257,7 @@ void SqlTransaction::ReplaceParts(const TableEntry& entry, const DataParts& remo
   }
   const std::lock_guard lock(mutex_);
   TableState& state = BeginModification(entry);
+  RequireIdentity(state);
   for (const auto& part : removed) {
     if (!part->upload) {
       mutations_.emplace_back(part->CreateRemoval(entry.namespace_name()));
@@ -213,8 +272,55 @@ void SqlTransaction::ReplaceParts(const TableEntry& entry, const DataParts& remo
   state.added_parts.insert(state.added_parts.end(), added.begin(), added.end());
 }
 
+void SqlTransaction::MergeSmallParts(const TableEntry& entry) {
+  const std::lock_guard lock(mutex_);
+  DataParts small_parts;
+  uint64_t total_bytes = 0;
+  for (const auto& part : GetState(entry).added_parts) {
+    if (part->local_copy && part->info.size <= deed::PoolSettings().pack_threshold_bytes) {
+      small_parts.push_back(part);
+      total_bytes += part->info.size;
+    }
+  }
+  if (total_bytes < kMaxSmallPartTotalBytes) {
+    return;
+  }
+  const ScanSource source{&pool_, entry.namespace_name(), entry.definition(),
+                          [&] { return small_parts; }};
+  ReplaceParts(entry, small_parts, RewriteParts(client_, source, {}, /*keeps_local_copies=*/true));
+}
+
+void SqlTransaction::CommitBeforeTemporaryTables() {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(precedes_temporary_tables_, true)) {
+    return;
+  }
+  MetaTransaction& databases = MetaTransaction::Get(client_);
+  databases.GetTransaction(*ClientData::Get(client_).temporary_objects);
+  // The transaction manager returns this transaction again.
+  databases.RemoveTransaction(catalog_.GetAttached());
+  databases.GetTransaction(catalog_.GetAttached());
+}
+
+void SqlTransaction::BeginAppenderFlush() {
+  const std::lock_guard lock(mutex_);
+  if (!unfinished_flush_query_) {
+    unfinished_flush_query_ = active_query.load();
+  }
+}
+
+void SqlTransaction::FinishAppenderFlush() {
+  const std::lock_guard lock(mutex_);
+  if (unfinished_flush_query_ == active_query.load()) {
+    unfinished_flush_query_.reset();
+  }
+}
+
 void SqlTransaction::Commit() {
   const std::lock_guard lock(mutex_);
+  if (HasUnfinishedAppenderFlush()) {
+    ThrowFailedTransaction();
+  }
   for (const auto& [namespace_name, state] : tables_) {
     for (const auto& part : state.added_parts) {
       mutations_.emplace_back(part->CreatePut(namespace_name));
@@ -231,7 +337,12 @@ void SqlTransaction::Commit() {
   if (mutations_.size() == sole_rename_mutation_count_) {
     mutations_ = std::move(sole_rename_);
   }
-  CheckOutcome(GetValueOrThrow(pool_.Commit(std::move(mutations_))), catalog_.GetName());
+  const deed::Outcome outcome = GetValueOrThrow(pool_.Commit(std::move(mutations_)));
+  if (outcome.kind == deed::OutcomeKind::kRefused && outcome.mutation_index &&
+      identity_requirements_.contains(*outcome.mutation_index)) {
+    ThrowMissingIdentity(*identity_requirements_.at(*outcome.mutation_index));
+  }
+  CheckOutcome(outcome, catalog_.GetName());
   for (const auto& [namespace_name, state] : tables_) {
     if (state.pause) {
       state.pause->ConfirmRelease();

@@ -13,10 +13,9 @@
 
 namespace duckdb::deedstore {
 
-TableEntry::TableEntry(PoolCatalog& catalog, SqlTransaction& transaction,
+TableEntry::TableEntry(PoolCatalog& catalog, SqlTransaction& transaction, CreateTableInfo& info,
                        std::shared_ptr<const TableDefinition> definition)
-    : TableCatalogEntry(catalog, catalog.schema(),
-                        *definition->CreateCatalogInfo(catalog.schema())),
+    : TableCatalogEntry(catalog, catalog.schema(), info),
       pool_(catalog.pool()),
       transaction_(transaction),
       definition_(std::move(definition)),
@@ -31,6 +30,7 @@ TableStorageInfo TableEntry::GetStorageInfo(ClientContext& /*context*/) { return
 
 TableFunction TableEntry::GetScanFunction(ClientContext& context,
                                           unique_ptr<FunctionData>& bind_data) {
+  transaction_.AnnounceScan(*this);
   const auto list_parts = [this] { return transaction_.ListParts(*this); };
   return BindTableScan(context, {&pool_, namespace_name_, definition_, list_parts, this},
                        bind_data);

@@ -11,7 +11,7 @@ namespace duckdb::deedstore {
 
 class TableEntry : public TableCatalogEntry {
  public:
-  TableEntry(PoolCatalog& catalog, SqlTransaction& transaction,
+  TableEntry(PoolCatalog& catalog, SqlTransaction& transaction, CreateTableInfo& info,
              std::shared_ptr<const TableDefinition> definition);
 
   Pool& pool() const { return pool_; }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "extensions/duckdb/row_writer.h"
+#include "extensions/duckdb/table_identity.h"
 
 namespace duckdb::deedstore {
 namespace {
@@ -24,9 +25,14 @@ std::optional<std::vector<deed::PartInfo>> ListAfterPauses(Pool& pool,
                                                            const std::string& namespace_name) {
   const auto deadline = std::chrono::steady_clock::now() + kMaxWaitForPauses;
   do {
-    auto listing = pool.ListParts(namespace_name, /*include_attributes=*/true);
+    auto listing = pool.ListParts(namespace_name, /*include_attributes=*/true).parts;
     if (std::ranges::none_of(listing, MergeLock::IsPause)) {
       return listing;
+    }
+    for (const deed::PartInfo& part : listing) {
+      if (MergeLock::IsPause(part)) {
+        MergeLock::RemoveIfExpired(pool, namespace_name, part);
+      }
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
   } while (std::chrono::steady_clock::now() < deadline);
@@ -68,11 +74,14 @@ std::vector<DataParts> PlanMerges(const DataParts& parts, const SizeClass& size_
 MergeResult MergeTable(ClientContext& context, Pool& pool, const std::string& namespace_name,
                        const SizeClass& size_class) {
   // These two reads are cheaper than a claim that is refused or not needed.
-  if (pool.node().Resolve({namespace_name, size_class.claim_name, {}, pool.timeout()}).ok()) {
+  const auto other_claim =
+      pool.node().Resolve({namespace_name, size_class.claim_name, {}, pool.timeout()});
+  if (other_claim.ok()) {
+    MergeLock::RemoveIfExpired(pool, namespace_name, other_claim->info);
     return {};
   }
   const DataParts parts =
-      SelectDataParts(pool.ListParts(namespace_name, /*include_attributes=*/false));
+      SelectDataParts(pool.ListParts(namespace_name, /*include_attributes=*/false).parts);
   if (PlanMerges(parts, size_class).empty()) {
     return {.is_finished = true};
   }
@@ -86,11 +95,13 @@ MergeResult MergeTable(ClientContext& context, Pool& pool, const std::string& na
     return {};
   }
   // The definition is read after the listing, so it has every column of the listed parts.
-  const auto table = pool.ReadTables(context, {namespace_name})[0];
+  const auto table = pool.ReadTable(context, namespace_name);
   if (!table || !table->definition.decoding_error.empty() ||
-      !HasIdentityPart(*listing, table->definition)) {
+      !std::ranges::binary_search(*listing, GetIdentityPartName(table->definition), {},
+                                  &deed::PartInfo::name)) {
     return {.is_finished = true};
   }
+  CheckIdentity(*listing, table->definition);
 
   std::vector<deed::Mutation> mutations;
   DataParts new_parts;

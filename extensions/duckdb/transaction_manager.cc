@@ -18,16 +18,24 @@ class SqlTransactionManager : public TransactionManager {
       : TransactionManager(database), catalog_(catalog) {}
 
   Transaction& StartTransaction(ClientContext& context) override {
+    const std::lock_guard lock(mutex_);
+    // See SqlTransaction::CommitBeforeTemporaryTables.
+    for (const auto& [started, transaction] : transactions_) {
+      if (transaction->BelongsTo(context)) {
+        return *started;
+      }
+    }
     auto transaction = std::make_unique<SqlTransaction>(*this, context, catalog_);
     Transaction& started = *transaction;
-    const std::lock_guard lock(mutex_);
     transactions_[&started] = std::move(transaction);
     return started;
   }
 
-  ErrorData CommitTransaction(ClientContext& /*context*/, Transaction& transaction) override {
+  ErrorData CommitTransaction(ClientContext& context, Transaction& transaction) override {
     try {
       ExtractTransaction(transaction)->Commit();
+      // Without the optimizer, COMMIT runs in a pipeline, which would now report an interrupt.
+      context.interrupted = false;
       return {};
     } catch (const std::exception& exception) {
       return {exception};

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "duckdb/execution/expression_executor.hpp"
+#include "extensions/duckdb/appender_guard.h"
 #include "extensions/duckdb/deleted_rows.h"
 #include "extensions/duckdb/pool_catalog.h"
 #include "extensions/duckdb/row_writer.h"
@@ -111,6 +112,8 @@ class WriteOperator : public PhysicalOperator {
                         : plan_.table;
     if (table != nullptr) {
       table->transaction().ReplaceParts(*table, {}, std::exchange(statement.added_parts, {}));
+      table->transaction().MergeSmallParts(*table);
+      table->transaction().FinishAppenderFlush();
     }
     return SinkFinalizeType::READY;
   }
@@ -134,8 +137,9 @@ class WriteOperator : public PhysicalOperator {
 
 }  // namespace
 
-PhysicalOperator& CreateWriteOperator(PhysicalPlanGenerator& planner, WritePlan plan,
-                                      PhysicalOperator& input) {
+PhysicalOperator& CreateWriteOperator(ClientContext& context, PhysicalPlanGenerator& planner,
+                                      WritePlan plan, PhysicalOperator& input) {
+  CheckAppenderInput(context, input);
   PhysicalOperator& write = planner.Make<WriteOperator>(std::move(plan));
   write.children.push_back(input);
   return write;

@@ -18,7 +18,7 @@ struct WritePlan {
   vector<unique_ptr<Expression>> new_values = {};
 };
 
-PhysicalOperator& CreateWriteOperator(PhysicalPlanGenerator& planner, WritePlan plan,
-                                      PhysicalOperator& input);
+PhysicalOperator& CreateWriteOperator(ClientContext& context, PhysicalPlanGenerator& planner,
+                                      WritePlan plan, PhysicalOperator& input);
 
 }  // namespace duckdb::deedstore

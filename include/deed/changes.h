@@ -49,6 +49,8 @@ struct ChangePage {
   // The parts of this revision are those of `after` with `changes` applied in order.
   std::string revision;
   std::vector<ChangeEntry> changes;  // Empty only after the timeout.
+  // False in a split namespace, where only the changes of one name are in order, and for the log.
+  bool is_in_commit_order = false;
 };
 
 }  // namespace deed

@@ -352,6 +352,7 @@ Task<Result<ChangePage>> ChangeReader::ReadChanges(ChangeRequest request, TimePo
   ChangePage page;
   DEED_CO_ASSIGN_OR_RETURN(page.changes, co_await call.Run(revision));
   runtime_.Count<"feed.changes_delivered">(page.changes.size());
+  page.is_in_commit_order = revision.shards_size() == 1;
   page.revision = codec.EncodeRevision(revision);
   co_return page;
 }

@@ -46,11 +46,25 @@ def open_database():
     return database
 
 
+def run_query(connection, sql):
+    """Returns the error, or None."""
+    result = (ctypes.c_void_p * 8)()
+    if library.duckdb_query(connection, sql.encode(), result) == 0:
+        return None
+    return library.duckdb_result_error(result).decode()
+
+
 def append_rows(connection, table, fault):
-    """Returns the error of the flush, or None. `fault` lasts only for the flush."""
-    appender = create_handle(
-        library.duckdb_appender_create_ext, connection, b"db", b"main", table.encode()
-    )
+    """Returns the error of the commit, or None. `fault` lasts only for the flush and the commit.
+
+    It uses BEGIN and COMMIT only if the appender is refused without them.
+    """
+    arguments = (connection, b"db", b"main", table.encode())
+    appender = ctypes.c_void_p()
+    uses_transaction = library.duckdb_appender_create_ext(*arguments, ctypes.byref(appender)) != 0
+    if uses_transaction:
+        run_query(connection, "BEGIN")
+        appender = create_handle(library.duckdb_appender_create_ext, *arguments)
     for row_id in range(ROW_COUNT):
         library.duckdb_append_int32(appender, row_id)
         library.duckdb_appender_end_row(appender)
@@ -58,6 +72,8 @@ def append_rows(connection, table, fault):
     error = None
     if library.duckdb_appender_flush(appender) != 0:
         error = library.duckdb_appender_error(appender).decode()
+    if uses_transaction:
+        error = run_query(connection, "COMMIT")
     set_store_faults(deployment, {})
     time.sleep(8 if error else 0)
     library.duckdb_appender_destroy(ctypes.byref(appender))
@@ -68,6 +84,7 @@ if not LIBRARY_PATH.exists():
     exit_with_setup_error("DuckDB is missing; run ./run duckdb")
 library = ctypes.CDLL(str(LIBRARY_PATH), os.RTLD_NOW | os.RTLD_GLOBAL)
 library.duckdb_appender_error.restype = ctypes.c_char_p
+library.duckdb_result_error.restype = ctypes.c_char_p
 
 findings = []
 with Deployment() as deployment:

@@ -7,7 +7,8 @@ import re
 from generated_values import ID, ColumnType, generate_expression, generate_literal, generate_type
 
 COLUMN_NAMES = ["a", "b", "c", "d", "E", "f g", "file_index", "file_row_number", "filename", "h.i"]
-COMPARISONS = ["=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM"]
+EQUALITIES = ["=", "<>", "IS DISTINCT FROM", "IS NOT DISTINCT FROM"]
+COMPARISONS = [*EQUALITIES, "<", "<=", ">", ">="]
 ROW_COUNTS = [1, 1, 1, 1, 2, 3, 40, 2047, 2049, 5000]
 ROW_GROUP_ROW_COUNT = 122_880
 SETTINGS = {
@@ -40,6 +41,8 @@ def convert_to_reference(sql):
     """
     if sql == MERGE_SQL or (sql.startswith("SET") and "TimeZone" not in sql):
         return None
+    # Their DELETE omits some rows of a join.
+    sql = re.sub(r"USING (.*) WHERE id = next_id", r"WHERE [id IN \1][1]", sql)
     return sql.replace("/*[*/", "[").replace("/*][1]*/", "][1]")
 
 
@@ -168,6 +171,8 @@ class StatementGenerator:
         default = self.source.choice(
             ["", f" DEFAULT ({generate_literal(self.source, column.type)})"]
         )
+        if column.type.children and "JSON" in column.type.format_sql():
+            default = ""  # Some have no exact text, and are refused.
         yield f"ALTER TABLE {table} ADD COLUMN {column.name} {column.type.format_sql()}{default}"
 
     def rename_column(self, table):
@@ -193,8 +198,10 @@ class StatementGenerator:
         while column_type.kind == "STRUCT" and source.random() < 0.6:
             field, column_type = source.choice(list(column_type.children.items()))
             operand, *constants = (f"({value})['{field}']" for value in [operand, *constants])
+        # DuckDB joins two inequalities into a BETWEEN, which rejects nested types.
+        comparisons = EQUALITIES if depth > 0 and column_type.children else COMPARISONS
         first, second = (
-            f"{operand} {source.choice(COMPARISONS)} {value}" for value in constants[:2]
+            f"{operand} {source.choice(comparisons)} {value}" for value in constants[:2]
         )
         conditions = [first] * 4 + [
             f"{first} OR {second}",

@@ -1,0 +1,70 @@
+#include "extensions/duckdb/commit_statement.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "duckdb/execution/operator/helper/physical_transaction.hpp"
+#include "duckdb/execution/physical_plan_generator.hpp"
+#include "duckdb/planner/operator/logical_extension_operator.hpp"
+#include "duckdb/planner/operator/logical_simple.hpp"
+#include "duckdb/transaction/meta_transaction.hpp"
+#include "extensions/duckdb/pool_catalog.h"
+#include "extensions/duckdb/sql_transaction.h"
+
+namespace duckdb::deedstore {
+namespace {
+
+bool WritesPool(MetaTransaction& databases) {
+  return std::ranges::any_of(databases.OpenedTransactions(), [&](AttachedDatabase& database) {
+    return !database.IsSystem() && database.GetCatalog().GetCatalogType() == kCatalogType &&
+           (databases.ModifiedDatabase().get() == &database ||
+            databases.GetTransaction(database).Cast<SqlTransaction>().HasUnfinishedAppenderFlush());
+  });
+}
+
+class CommitOperator : public PhysicalTransaction {
+ public:
+  using PhysicalTransaction::PhysicalTransaction;
+
+  SourceResultType GetData(ExecutionContext& context, DataChunk& chunk,
+                           OperatorSourceInput& input) const override {
+    TransactionContext& transaction = context.client.transaction;
+    if (transaction.IsAutoCommit() || !WritesPool(transaction.ActiveTransaction())) {
+      return PhysicalTransaction::GetData(context, chunk, input);
+    }
+    // DuckDB now ends the transaction after the pipeline: with a commit only if that has succeeded.
+    transaction.SetAutoCommit(true);
+    if (ValidChecker::IsInvalidated(transaction.ActiveTransaction())) {
+      ThrowFailedTransaction();
+    }
+    return SourceResultType::FINISHED;
+  }
+};
+
+class LogicalCommit : public LogicalExtensionOperator {
+ public:
+  PhysicalOperator& CreatePlan(ClientContext& /*context*/,
+                               PhysicalPlanGenerator& planner) override {
+    return planner.Make<CommitOperator>(make_uniq<TransactionInfo>(TransactionType::COMMIT), 1);
+  }
+  bool SupportSerialization() const override { return false; }
+
+ protected:
+  void ResolveTypes() override { types = {LogicalType::BOOLEAN}; }
+};
+
+}  // namespace
+
+void ReplaceCommitOperator(OptimizerExtensionInput& /*input*/, unique_ptr<LogicalOperator>& plan) {
+  if (plan->type == LogicalOperatorType::LOGICAL_TRANSACTION &&
+      plan->Cast<LogicalSimple>().info->Cast<TransactionInfo>().type == TransactionType::COMMIT) {
+    plan = make_uniq<LogicalCommit>();
+  }
+}
+
+void ThrowFailedTransaction() {
+  throw TransactionException(
+      "Nothing was committed, because a statement or an appender of the transaction has failed");
+}
+
+}  // namespace duckdb::deedstore

@@ -1,0 +1,15 @@
+// Makes the result of COMMIT state the outcome of a transaction that has written a pool.
+#pragma once
+
+#include "duckdb/optimizer/optimizer_extension.hpp"
+
+namespace duckdb::deedstore {
+
+// DuckDB's own operator commits within a pipeline, so an interrupt can fail the statement after its
+// commit. It also reports success if it rolls back a failed transaction. This optimizer rule
+// replaces it.
+void ReplaceCommitOperator(OptimizerExtensionInput& input, unique_ptr<LogicalOperator>& plan);
+
+[[noreturn]] void ThrowFailedTransaction();
+
+}  // namespace duckdb::deedstore

@@ -1,0 +1,96 @@
+#include "extensions/duckdb/table_identity.h"
+
+#include <algorithm>
+#include <set>
+
+#include "duckdb/common/crypto/md5.hpp"
+
+namespace duckdb::deedstore {
+namespace {
+
+constexpr char kColumnCountAttribute[] = "column_count";
+constexpr char kColumnDigestAttribute[] = "column_digest";
+
+// Columns are only appended, so the digest of the first columns of a table never changes.
+std::string ComputeColumnDigest(const TableDefinition& definition, size_t column_count) {
+  MD5Context digest;
+  for (size_t index = 0; index < std::min(column_count, definition.columns.size()); ++index) {
+    const Column& column = definition.columns[index];
+    digest.Add(StringUtil::Format("%s %s %s,", SQLIdentifier(column.stored_name),
+                                  column.type.ToString(), column.is_nullable ? "" : "NOT NULL"));
+  }
+  return digest.FinishHex();
+}
+
+std::string GetAttribute(const deed::PartInfo& part, const std::string& name) {
+  return part.attributes && part.attributes->contains(name) ? part.attributes->at(name) : "";
+}
+
+bool HasSameColumns(const deed::PartInfo& identity_part, const TableDefinition& definition) {
+  const std::string column_count = GetAttribute(identity_part, kColumnCountAttribute);
+  return !column_count.empty() && GetAttribute(identity_part, kColumnDigestAttribute) ==
+                                      ComputeColumnDigest(definition, std::stoull(column_count));
+}
+
+[[noreturn]] void ThrowForeignPart(const deed::PartInfo& part, const TableDefinition& definition) {
+  throw IOException(
+      "deed_precondition_failed: table \"%s\" has the part \"%s\" of another table, whose columns "
+      "may differ. Wait for a running restore, or remove the parts that it has restored, and "
+      "restore them into another namespace.",
+      definition.name, part.name);
+}
+
+}  // namespace
+
+std::string GetIdentityPartName(const TableDefinition& definition) {
+  return kIdentityPartPrefix + definition.id;
+}
+
+deed::Put CreateIdentityPut(const std::string& namespace_name, const TableDefinition& definition,
+                            bool is_new_table) {
+  deed::Put put{.namespace_name = namespace_name,
+                .name = GetIdentityPartName(definition),
+                .overwrite = !is_new_table,
+                .is_empty = true};
+  if (is_new_table) {
+    const size_t column_count = definition.columns.size();
+    put.attributes = {{kColumnCountAttribute, std::to_string(column_count)},
+                      {kColumnDigestAttribute, ComputeColumnDigest(definition, column_count)}};
+  }
+  return put;
+}
+
+void CheckIdentity(const std::vector<deed::PartInfo>& listing, const TableDefinition& definition) {
+  const std::string own_name = GetIdentityPartName(definition);
+  if (!std::ranges::binary_search(listing, own_name, {}, &deed::PartInfo::name)) {
+    ThrowMissingIdentity(definition);
+  }
+  std::set<std::string> identity_names;
+  for (const deed::PartInfo& part : listing) {
+    if (!part.name.starts_with(kIdentityPartPrefix)) {
+      continue;
+    }
+    if (part.name != own_name && !HasSameColumns(part, definition)) {
+      ThrowForeignPart(part, definition);
+    }
+    identity_names.insert(part.name);
+  }
+  for (const deed::PartInfo& part : listing) {
+    // The parts of version 0.5 lack this attribute.
+    const std::string table_id = GetAttribute(part, kTableIdAttribute);
+    if (!table_id.empty() && !identity_names.contains(kIdentityPartPrefix + table_id)) {
+      ThrowForeignPart(part, definition);
+    }
+  }
+}
+
+void ThrowMissingIdentity(const TableDefinition& definition) {
+  throw IOException(
+      "deed_precondition_failed: table \"%s\" lacks its part \"%s\", so `deed drop` has removed "
+      "its "
+      "parts, or a restore or an import has not finished. Undo the drop, finish that command, or "
+      "run DROP TABLE.",
+      definition.name, GetIdentityPartName(definition));
+}
+
+}  // namespace duckdb::deedstore

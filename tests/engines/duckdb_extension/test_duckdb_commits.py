@@ -1,0 +1,97 @@
+"""An error means that nothing was committed, and a success that the rows are saved."""
+
+import json
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from duckdb_process import DUCKDB_BINARY_DIRECTORY, EXTENSION_PATH, SqlError
+from harness import REPOSITORY_ROOT, create_environment
+
+
+@pytest.fixture
+def process(attach):
+    process = attach()
+    process.run_sql("CREATE TABLE t (id INT NOT NULL)")
+    return process
+
+
+def run_scenario(store, name):
+    command = [DUCKDB_BINARY_DIRECTORY / "python", Path(__file__).with_name("native_client.py")]
+    command += [name, f"ATTACH '{store.env['DEED_POOL']}' AS db (TYPE deed)"]
+    variables = {
+        "DEED_DUCKDB_EXTENSION": str(EXTENSION_PATH),
+        "PYTHONPATH": str(REPOSITORY_ROOT / "scripts"),
+    }
+    environment = create_environment({**store.env, **variables})
+    return json.loads(subprocess.check_output(command, env=environment, timeout=300))
+
+
+@pytest.mark.parametrize("table", ["t", "db.t"])
+def test_conflict_keeps_the_temporary_tables(process, attach, table):
+    process.run_sql("CREATE TEMP TABLE staging AS SELECT 1 AS id")
+    move_sql = f"BEGIN; INSERT INTO {table} (id) FROM staging; DELETE FROM staging"
+    process.run_sql(move_sql)
+    attach().run_sql("ALTER TABLE t ADD other INT")
+    with pytest.raises(SqlError, match="deed_conflict"):
+        process.run_sql("COMMIT")
+    assert process.run_sql(f"{move_sql}; COMMIT; SELECT id FROM t UNION ALL FROM staging") == [[1]]
+
+
+def test_commit_of_a_failed_transaction_fails(process):
+    with pytest.raises(SqlError, match="NOT NULL"):
+        process.run_sql("BEGIN; INSERT INTO t VALUES (1); INSERT INTO t VALUES (NULL)")
+    with pytest.raises(SqlError, match="Nothing was committed"):
+        process.run_sql("COMMIT")
+    assert process.run_sql("FROM t") == []
+
+
+def test_interrupted_commit_reports_its_outcome(store, process):
+    committed_ids = run_scenario(store, "interrupt_commits")
+    assert process.run_sql("FROM t ORDER BY id") == [[row_id] for row_id in committed_ids]
+
+
+def test_adbc_ingest_succeeds_only_if_it_commits(store, process):
+    autocommit_error, valid_row_error, null_row_error = run_scenario(store, "ingest_with_adbc")
+    assert autocommit_error is not None
+    assert valid_row_error is None
+    assert "Nothing was committed" in null_row_error
+    assert process.run_sql("FROM t") == [[2]]
+
+
+def test_appender_commits_nothing_after_its_transaction(store, process):
+    assert "outside BEGIN and COMMIT" in run_scenario(store, "destroy_appender_after_rollback")
+    assert process.run_sql("FROM t") == []
+
+
+@pytest.mark.usefixtures("process")
+def test_relations_and_prepared_statements_are_no_appenders(store):
+    assert run_scenario(store, "use_relations") == [[[2], [3], [4]], None]
+
+
+@pytest.mark.usefixtures("process")
+def test_drop_table_fails_in_a_forked_process(store):
+    assert run_scenario(store, "drop_table_after_fork") == 1
+
+
+def test_commit_takes_one_timeout_with_many_paused_tables(store, attach):
+    process = attach("TIMEOUT '5s'")
+    process.run_sql("".join(f"CREATE TABLE t{index} AS SELECT 1 id;" for index in range(8)))
+    process.run_sql("BEGIN;" + "".join(f"UPDATE t{index} SET id = 2;" for index in range(8)))
+    store.set_faults(error_before_apply=1)
+    start_time = time.monotonic()
+    with pytest.raises(SqlError, match="deed_unresolved"):
+        process.run_sql("COMMIT")
+    duration_s = time.monotonic() - start_time
+    store.set_faults()
+    assert duration_s < 10
+
+
+def test_transaction_commits_many_small_inserts(attach):
+    process = attach()
+    process.run_sql("CREATE TABLE t (digest VARCHAR); BEGIN")
+    for first_id in range(0, 5_000_000, 25_000):
+        ids = f"range({first_id}, {first_id + 25_000})"
+        process.run_sql(f"INSERT INTO t SELECT md5(range::VARCHAR) FROM {ids}")
+    assert process.run_sql("COMMIT; SELECT count(DISTINCT digest) FROM t") == [[5_000_000]]

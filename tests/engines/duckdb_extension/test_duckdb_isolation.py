@@ -1,0 +1,173 @@
+"""A transaction reads one instant, and replaces no row that it has not seen."""
+
+import contextlib
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from duckdb_process import DuckdbProcess, SqlError
+
+MOVE_SQL = "BEGIN; DELETE FROM {}; INSERT INTO {} VALUES (1); COMMIT"
+TOTAL_QUERY = "SELECT (SELECT count(*) FROM t) + (SELECT count(*) FROM u)"
+TABLES_SQL = "CREATE TABLE t AS SELECT 1 AS id; CREATE TABLE u (id INT)"
+
+
+def create_many_tables(process):
+    """A transaction then observes only the tables that it uses."""
+    process.run_sql("".join(f"CREATE TABLE other{index} (id INT);" for index in range(64)))
+
+
+def restore_dropped_table(store, *arguments):
+    (drop,) = json.loads(store.run_deed("view", "ls", "main.t", "--json").stdout)["drops"]
+    store.run_deed("restore", "main.t", "--before", drop["operation_id"], *arguments)
+
+
+@pytest.mark.parametrize("options", [(), ("READ_ONLY",)])
+def test_later_statements_read_the_instant_of_the_first(attach, options):
+    writer = attach()
+    writer.run_sql(TABLES_SQL)
+    reader = attach(*options)
+    reader.run_sql("BEGIN; FROM t")
+    writer.run_sql(MOVE_SQL.format("t", "u"))
+    writer.run_sql("ALTER TABLE u RENAME id TO other; CREATE TABLE v (id INT)")
+    assert reader.run_sql("SELECT count(id) FROM u") == [[0]]
+    assert reader.run_sql("SHOW TABLES") == [["t"], ["u"]]
+    assert reader.run_sql("COMMIT; SELECT other FROM u") == [[1]]
+
+
+@pytest.mark.parametrize("options", [(), ("READ_ONLY",)])
+def test_statement_sees_whole_transactions(attach, options):
+    writer = attach()
+    writer.run_sql(TABLES_SQL)
+    reader = attach(*options)
+    moves = f"{MOVE_SQL.format('t', 'u')}; {MOVE_SQL.format('u', 't')};" * 100
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(writer.run_sql, moves)
+        while not future.done():
+            assert reader.run_sql(TOTAL_QUERY) == [[1]]
+        future.result()
+
+
+def test_busy_tables_are_read_at_one_instant(start_cluster):
+    """Each writer adds a row to t and then one to u, or both in one transaction."""
+    cluster = start_cluster(1, "--in-memory", "--latency", "s3")
+    is_finished = threading.Event()
+
+    def insert_until_finished(process, writer_id):
+        sql = f"INSERT INTO t VALUES ({writer_id}); INSERT INTO u VALUES ({writer_id})"
+        while not is_finished.is_set():
+            process.run_sql(f"BEGIN; {sql}; COMMIT" if writer_id == 0 else sql)
+
+    with contextlib.ExitStack() as cleanup, ThreadPoolExecutor(8) as executor:
+        reader, *writers = (
+            cleanup.enter_context(contextlib.closing(DuckdbProcess(cluster.env))) for _ in range(9)
+        )
+        for process in (reader, *writers):
+            process.attach_pool("TIMEOUT '120s'")
+            process.run_sql("USE db")
+        reader.run_sql("CREATE TABLE t (id INT); CREATE TABLE u (id INT)")
+        futures = list(map(executor.submit, [insert_until_finished] * 8, writers, range(8)))
+        try:
+            for index in range(8):
+                reader.run_sql(
+                    f"CREATE TABLE copy{index} AS SELECT id, sum(sign) AS difference FROM "
+                    "(SELECT id, 1 AS sign FROM t UNION ALL SELECT id, -1 FROM u) GROUP BY id"
+                )
+                for writer_id, difference in reader.run_sql(f"FROM copy{index}"):
+                    assert 0 <= difference <= min(writer_id, 1)
+        finally:
+            is_finished.set()
+        for future in futures:
+            future.result()
+
+
+def test_unobserved_table_causes_one_conflict(attach):
+    writer, reader = attach(), attach()
+    writer.run_sql(TABLES_SQL)
+    create_many_tables(writer)
+    reader.run_sql("BEGIN; FROM t")
+    writer.run_sql(MOVE_SQL.format("t", "u"))
+    with pytest.raises(SqlError, match="deed_conflict"):
+        reader.run_sql("FROM u")
+    assert reader.run_sql("ROLLBACK; BEGIN; FROM t") == []
+    writer.run_sql(MOVE_SQL.format("u", "t"))
+    assert reader.run_sql("FROM u") == [[1]]
+
+
+@pytest.mark.parametrize("options", [(), ("READ_ONLY",)])
+def test_merge_causes_no_conflict_of_a_reader(attach, options):
+    writer = attach("BACKGROUND_MERGES false")
+    writer.run_sql(TABLES_SQL + "; INSERT INTO t VALUES (1)" * 9)
+    create_many_tables(writer)
+    reader = attach(*options)
+    reader.run_sql("BEGIN; FROM t")
+    writer.run_sql("CHECKPOINT db; INSERT INTO u VALUES (1)")
+    assert reader.run_sql(TOTAL_QUERY) == [[11]]
+
+
+def test_rows_are_not_read_with_an_older_definition(attach):
+    writer, reader = attach(), attach()
+    writer.run_sql("CREATE TABLE t AS SELECT 1 AS euros")
+    reader.run_sql("BEGIN; DESCRIBE t")
+    writer.run_sql("BEGIN; ALTER TABLE t RENAME euros TO cents; UPDATE t SET cents = 100; COMMIT")
+    with pytest.raises(SqlError, match="deed_conflict"):
+        reader.run_sql("FROM t")
+
+
+@pytest.mark.parametrize(
+    "change_sql", ["INSERT INTO t VALUES (2)", "UPDATE t SET id = 2", "DELETE FROM t"]
+)
+@pytest.mark.parametrize(
+    "replace_sql", ["CREATE OR REPLACE TABLE t AS FROM t", "INSERT INTO u FROM t; DROP TABLE t"]
+)
+def test_drop_after_a_read_conflicts_with_other_changes(attach, replace_sql, change_sql):
+    migrator, writer = attach(), attach()
+    migrator.run_sql(f"{TABLES_SQL}; BEGIN; {replace_sql}")
+    expected_rows = writer.run_sql(f"{change_sql}; FROM t ORDER BY id")
+    with pytest.raises(SqlError, match="deed_conflict"):
+        migrator.run_sql("COMMIT")
+    assert migrator.run_sql("FROM t ORDER BY id") == expected_rows
+
+
+def test_replacement_follows_a_merge_and_can_be_undone(store, attach):
+    migrator, merger = attach("BACKGROUND_MERGES false"), attach()
+    migrator.run_sql(TABLES_SQL + "; INSERT INTO t VALUES (1)" * 9 + "; BEGIN; FROM t")
+    merger.run_sql("CHECKPOINT db")
+    migrator.run_sql("CREATE OR REPLACE TABLE t AS SELECT sum(id) FROM t; COMMIT")
+    assert merger.run_sql("FROM t") == [[10]]
+    restore_dropped_table(store, "--to", "main.old")
+    assert merger.run_sql("FROM old") == [[1]] * 10
+
+
+def test_undo_beside_a_table_with_the_same_columns_keeps_all_rows(store, attach):
+    process = attach()
+    process.run_sql(
+        "CREATE TABLE t AS SELECT 1 AS id; DROP TABLE t; CREATE TABLE t AS SELECT 2 AS id"
+    )
+    restore_dropped_table(store, "--to", "main.t", "--keep-existing")
+    process.run_sql("ALTER TABLE t RENAME id TO other; ALTER TABLE t ADD weight INT DEFAULT 3")
+    assert process.run_sql("FROM t ORDER BY other") == [[1, 3], [2, 3]]
+
+
+@pytest.mark.parametrize("options", [(), ("--prefix", "data/")])
+def test_parts_of_a_table_with_other_columns_are_not_read_or_merged(store, attach, options):
+    process = attach("BACKGROUND_MERGES false")
+    process.run_sql("CREATE TABLE t AS SELECT 1 AS old; ALTER TABLE t RENAME old TO id")
+    process.run_sql("DROP TABLE t; CREATE TABLE t (id INT)" + "; INSERT INTO t VALUES (2)" * 9)
+    restore_dropped_table(store, "--to", "main.t", "--keep-existing", *options)
+    for sql in ("FROM t", "CHECKPOINT db"):
+        with pytest.raises(SqlError, match="of another table"):
+            process.run_sql(sql)
+
+
+def test_table_without_its_identity_part_names_the_cause(store, attach):
+    process = attach()
+    process.run_sql(TABLES_SQL)
+    store.run_deed("drop", "main.t")
+    for sql in ("INSERT INTO t VALUES (2)", "FROM t", "ALTER TABLE t ADD other INT"):
+        with pytest.raises(SqlError, match="`deed drop` has removed its parts"):
+            process.run_sql(sql)
+    assert len(process.run_sql("PRAGMA database_size")) == 2
+    restore_dropped_table(store, "--to", "main.t")
+    assert process.run_sql("FROM t") == [[1]]
