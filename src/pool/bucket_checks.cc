@@ -6,29 +6,16 @@
 #include "pool/probe_objects.h"
 
 namespace deed {
-namespace {
 
-constexpr int kMaxLifecycleTryCount = 3;
-
-Task<Result<std::vector<LifecycleRule>>> ReadLifecycleRules(PoolAccess& pool) {
-  int try_count = 0;
-  const auto send = [&](TimePoint deadline) -> Task<Result<std::vector<LifecycleRule>>> {
-    if (++try_count > kMaxLifecycleTryCount) {
-      co_return Status(StatusCode::kMisconfigured, "the lifecycle rules are unreadable");
-    }
-    co_return co_await pool.store.ListDestructiveRules(deadline);
-  };
-  co_return co_await SendWithRetries(pool, pool.runtime.GetTime() + kBestEffortTimeout, send);
-}
-
-}  // namespace
-
-Task<Result<std::vector<std::string>>> CheckLifecycleRules(PoolAccess& pool) {
+Task<Result<std::vector<std::string>>> CheckLifecycleRules(PoolAccess& pool, TimePoint deadline) {
   constexpr std::string_view kUnreadableRules =
       "the bucket's lifecycle rules cannot be read; allow s3:GetLifecycleConfiguration, or make "
       "sure that no rule expires or archives the pool's objects";
-  const Result<std::vector<LifecycleRule>> rules = co_await ReadLifecycleRules(pool);
-  if (rules.code() == StatusCode::kPermissionDenied) {
+  const Result<std::vector<LifecycleRule>> rules =
+      co_await SendWithRetries(pool, deadline, [&pool](TimePoint request_deadline) {
+        return pool.store.ListDestructiveRules(request_deadline);
+      });
+  if (rules.code() == StatusCode::kPermissionDenied || IsTransient(rules.code())) {
     co_return AddContext(rules.status(), fmt::format("{} and pass --accept-unreadable-lifecycle "
                                                      "(StoreOptions::accepts_unreadable_lifecycle)",
                                                      kUnreadableRules));

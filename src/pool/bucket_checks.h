@@ -14,9 +14,9 @@ inline constexpr std::string_view kLifecycleCheck =
     "no lifecycle rule expires or archives the pool's objects";
 
 // Returns warnings, for the rules that may harm the pool and for a store that does not report its
-// rules. Fails with kMisconfigured for a harmful rule, and with kPermissionDenied if the store
-// denies the request, since no later check would see such a rule either.
-Task<Result<std::vector<std::string>>> CheckLifecycleRules(PoolAccess& pool);
+// rules. Fails with kMisconfigured for a harmful rule. Also fails if the store denies the request,
+// or has not answered it at `deadline`, since it may have such a rule.
+Task<Result<std::vector<std::string>>> CheckLifecycleRules(PoolAccess& pool, TimePoint deadline);
 
 // See ObjectStore::IsVersioningEnabled.
 Task<Result<bool>> QueryVersioning(PoolAccess& pool, TimePoint deadline);

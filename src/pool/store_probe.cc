@@ -256,7 +256,7 @@ Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, uint64_t chunk_bytes,
   TaskScope scope(pool.runtime);
   const Future<Result<bool>> versioning =
       SpawnFuture(scope, QueryVersioning(pool, pool.runtime.GetTime() + kBestEffortTimeout));
-  const auto lifecycle = SpawnFuture(scope, CheckLifecycleRules(pool));
+  const auto lifecycle = SpawnFuture(scope, CheckLifecycleRules(pool, deadline));
   DEED_CO_RETURN_IF_ERROR(co_await CheckConsistency(pool, deadline));
   DEED_CO_ASSIGN_OR_RETURN(const auto lifecycle_warnings, co_await lifecycle.Take());
   if (const Status status = co_await probe.RunChecks(chunk_bytes); !status.ok()) {

@@ -285,7 +285,7 @@ Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline) {
 
 Task<Status> CheckStoreSafety(PoolAccess& pool, TimePoint deadline) {
   TaskScope scope(pool.runtime);
-  const auto lifecycle = SpawnFuture(scope, CheckLifecycleRules(pool));
+  const auto lifecycle = SpawnFuture(scope, CheckLifecycleRules(pool, deadline));
   DEED_CO_RETURN_IF_ERROR(co_await CheckConsistency(pool, deadline));
   DEED_CO_ASSIGN_OR_RETURN(const std::vector<std::string> warnings, co_await lifecycle.Take());
   for (const std::string& warning : warnings) {

@@ -388,11 +388,12 @@ Result<std::vector<LifecycleRule>> ParseLifecycleResponse(std::string_view key_p
     const std::string_view prefix =
         rule.select_node("Prefix[text()] | Filter//Prefix[text()]").node().child_value();
     const bool covers_pool = key_prefix.starts_with(prefix) || prefix.starts_with(key_prefix);
-    const bool requires_tag =
-        !rule.select_node("Filter//Tag/Key[text()]").node().empty();  // The pool sets none.
+    const bool requires_tag = !rule.select_node("Filter//Tag/Key[text()]").node().empty();
     std::optional<LifecycleRule> found = FindDestructiveAction(rule);
-    if (std::string_view(rule.child_value("Status")) == "Enabled" && covers_pool && !requires_tag &&
-        found) {
+    if (std::string_view(rule.child_value("Status")) == "Enabled" && covers_pool && found) {
+      if (requires_tag) {  // The pool sets none.
+        found->risk = "objects of the pool are lost if another program gives them its tag";
+      }
       found->id = rule.child_value("ID");
       found->key_prefix = prefix.substr(std::min(prefix.size(), key_prefix.size()));
       rules.push_back(*std::move(found));

@@ -163,7 +163,8 @@ class S3Store final : public ObjectStore {
     auto rules = co_await Execute(std::move(get), deadline, [&](const HttpResponse& response) {
       return ParseLifecycleResponse(config_.key_prefix, response);
     });
-    if (rules.code() == StatusCode::kPermissionDenied && config_.accepts_unreadable_lifecycle) {
+    if ((rules.code() == StatusCode::kPermissionDenied || IsTransient(rules.code())) &&
+        config_.accepts_unreadable_lifecycle) {
       // As for a store that cannot report its rules, which stops no writer.
       co_return Status(StatusCode::kMisconfigured, rules.status().message());
     }

@@ -164,8 +164,18 @@ TEST(ProbeTest, RefusesALifecycleRuleAndWarnsIfRulesAreUnreadable) {
   EXPECT_TRUE(world.Probe().ok());
   world.store.lifecycle_rules->push_back({"old-logs", "logs/", "Expiration"});
   EXPECT_THAT(world.Probe(), FailsWith(StatusCode::kMisconfigured, "old-logs"));
-  world.store.lifecycle_rules = Status(StatusCode::kUnavailable, "internal error");
+  world.store.lifecycle_rules = Status(StatusCode::kMisconfigured, "method not allowed");
   EXPECT_THAT(world.Probe()->warnings, ElementsAre(HasSubstr("s3:GetLifecycleConfiguration")));
+}
+
+TEST(StoreSafetyTest, NoWriterStartsWhileTheQueryOfLifecycleRulesFails) {
+  World world;
+  ASSERT_TRUE(world.Open().ok());
+  world.store.lifecycle_rules = Status(StatusCode::kUnavailable, "internal error");
+  const auto is_refused = FailsWith(StatusCode::kUnavailable, "--accept-unreadable-lifecycle");
+  EXPECT_THAT(world.Probe(), is_refused);
+  EXPECT_THAT(world.Open(), is_refused);
+  EXPECT_TRUE(world.Open({.mode = NodeMode::kReadOnly}).ok());
 }
 
 TEST(ProbeTest, WarnsIfVersioningIsUnreadable) {

@@ -75,10 +75,12 @@ TEST_F(S3ResponseTest, ReportsOnlyLifecycleRulesThatHarmThePool) {
                              "<Filter><And><Prefix>pool/logs/</Prefix></And></Filter>"}) {
     EXPECT_EQ(count_rules(filter + expiration), 1) << filter;
   }
-  for (const char* filter : {"<Prefix>pool2/</Prefix>", "<Filter><Prefix>tmp/</Prefix></Filter>",
-                             "<Filter><Tag><Key>a</Key><Value>b</Value></Tag></Filter>"}) {
+  for (const char* filter : {"<Prefix>pool2/</Prefix>", "<Filter><Prefix>tmp/</Prefix></Filter>"}) {
     EXPECT_EQ(count_rules(filter + expiration), 0) << filter;
   }
+  ASSERT_EQ(count_rules("<Filter><Tag><Key>a</Key><Value>b</Value></Tag></Filter>" + expiration),
+            1);
+  EXPECT_TRUE(GetValue(store_.ListDestructiveRules()).front().risk.contains("its tag"));
   EXPECT_EQ(count_rules(expiration, "Disabled"), 0);
   EXPECT_EQ(count_rules("<Transition><StorageClass>DEEP_ARCHIVE</StorageClass></Transition>"), 1);
   EXPECT_EQ(count_rules("<Transition><StorageClass>GLACIER_IR</StorageClass></Transition>"), 0);
