@@ -31,6 +31,8 @@ S5's head read (25 / 100 ms) would dominate the write.
 A first draft had only the writer raise the mirror. That missed a log that is sealed and collected without a checkpoint, so sealers fence it too.
 The age limit must hold across both buckets of the quorum: one may be checked before the fence, and the other written after the deletion.
 
+That limit failed for paused machines. Since 0.6.0, the checks [follow the write](bugs/paused_leader_counts_emptied_bucket.md), and the figures of this page are those from before.
+
 The fallback to the standard bucket cannot be safe for a restored process. Its earlier run's segment may exist only in the two unreachable
 buckets. `MUTANT_RESTORE_WRITER_FALLS_BACK` shows the trace. The fallback is [off by default](#a-safe-default-for-restored-processes), and waits 2 s so that stale connections alone rarely start it.
 

@@ -58,6 +58,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "restored_writer.pml": [[]],
     "lost_end.pml": [[]],
     "unsafe_store.pml": [[]],
+    "zonal_abandonment.pml": [[]],
     "zonal_slot.pml": [["SCENARIO_FALLBACK"], ["SCENARIO_RESTORE"]],
 }
 

@@ -12,7 +12,8 @@
  * in the next DISTANCE slots.
  * Abstractions: every segment repeats all that it may. No write of the first life is applied after
  * the restore; without that assumption no protocol can accept any one of several writes. The
- * collector deletes slots below the floor at any time.
+ * collector deletes slots below the floor at any time, and all segments once the log is sealed. No
+ * step depends on time, so pauses of the machine are covered.
  */
 #define SEGMENT_COUNT 3
 #define DISTANCE 2
@@ -21,13 +22,14 @@
 #define EMPTY 0
 #define FIRST 1
 #define SECOND 2
+#define SEAL 3
 
 byte slots[SLOT_COUNT];  /* The life whose segment the slot holds. */
 bool is_proven[SLOT_COUNT];
 byte life = FIRST, closed_count, acknowledged_count, first_life_count, floor;
 /* One more than the closed count at the last read that found the slot empty, or the head own. */
 byte empty_mark[SLOT_COUNT], head_mark;
-bool has_read;
+bool has_read, is_sealed;
 /* The same observations, made after the read arrived. */
 bool is_empty_for_read[SLOT_COUNT], is_head_own_for_read;
 
@@ -50,10 +52,19 @@ bool is_empty_for_read[SLOT_COUNT], is_head_own_for_read;
 #else
 #define is_checked(slot) (is_clear(slot, 0) && is_clear(slot, 1) && is_clear(slot, 2))
 #endif
-#ifdef MUTANT_HEAD_NOT_READ
+#define is_head_own (floor == 0 && !is_sealed)
+/* The head is read after all other observations, which is in the step that draws the conclusion. */
+#if defined(MUTANT_HEAD_NOT_READ)
 #define is_confirmed(slot) true
-#else
+#elif defined(MUTANT_HEAD_READ_PRECEDES_WRITE)
 #define is_confirmed(slot) (head_mark > slot + 1)
+#else
+#define is_confirmed(slot) is_head_own
+#endif
+#ifdef MUTANT_HEAD_READ_PRECEDES_SLOT_READS
+#define is_read_confirmed is_head_own_for_read
+#else
+#define is_read_confirmed is_head_own
 #endif
 #ifdef MUTANT_READ_CHECKS_ONLY_HEAD
 #define is_end(slot) true
@@ -81,7 +92,8 @@ bool is_empty_for_read[SLOT_COUNT], is_head_own_for_read;
 #define check(slot) \
     :: d_step { life == SECOND && slots[slot] == EMPTY -> \
                 empty_mark[slot] = closed_count + 1; is_empty_for_read[slot] = has_read }
-#define collect(slot) :: d_step { slot < floor && slots[slot] == FIRST -> slots[slot] = EMPTY }
+#define collect(slot) \
+    :: d_step { (slot < floor || is_sealed) && slots[slot] == FIRST -> slots[slot] = EMPTY }
 
 active proctype run_writer() {
     byte slot;
@@ -100,9 +112,11 @@ active proctype run_writer() {
                 closed_count = 0;
                 for (slot : 0 .. SLOT_COUNT - 1) { is_proven[slot] = false }
                 slot = 0 }
-    :: d_step { life == SECOND && floor == 0 ->
+    :: d_step { life == SECOND && slots[0] == FIRST && slots[1] == FIRST && slots[2] == FIRST ->
+                is_sealed = true; slots[3] = SEAL; slots[4] = SEAL; slots[5] = SEAL }
+    :: d_step { life == SECOND && is_head_own ->
                 head_mark = closed_count + 1; is_head_own_for_read = has_read }
-    :: d_step { life == SECOND && floor == 0 && reads_second_version ->
+    :: d_step { life == SECOND && is_head_own && reads_second_version ->
                 assert(first_life_count == 0) }
     :: d_step { life == SECOND && !has_read -> has_read = true }
     :: d_step { life == SECOND && acknowledged_count < closed_count &&
@@ -113,7 +127,7 @@ active proctype run_writer() {
                 assert(false);
 #endif
                 assert(first_life_count == 0) }
-    :: d_step { is_head_own_for_read &&
+    :: d_step { is_read_confirmed &&
                 (proves_read(0) || proves_read(1) || proves_read(2)) ->
 #ifdef REACH_READ_PROVEN
                 assert(false);

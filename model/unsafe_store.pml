@@ -6,9 +6,13 @@
  *
  * Properties:
  *   - At most one node uses its write of the register, to serve a term or to delete.
- *   - A seal replaces a segment only if the defect began after the sealer's check had begun,
- *     and the segment was written after the sealer had begun (S131).
- * REACH_SEAL_REPLACES_SEGMENT shows the loss that remains in that case.
+ *   - A seal replaces a segment only if the defect began after the sealer's check had begun.
+ *   - The log ends after each segment that its writer has acknowledged (S5, S131).
+ * Three flags show what remains although the writer reads its head after the write, and the sealer
+ * walks after its fence:
+ *   - REACH_SEAL_REPLACES_SEGMENT: the segment is unacknowledged, but another node may have read it.
+ *   - REACH_WRITER_REOPENS_HEAD: the writer's checkpoint replaces the fence, and its segment the seal.
+ *   - REACH_STALE_HEAD_LOSES_SEGMENT: a cache also answers the writer's reads of its head.
  *
  * Abstractions: a check is one step, which passes only while the store is correct. A node whose check
  * fails stops. log.pml covers the rest of a takeover.
@@ -17,7 +21,7 @@
 #define SEGMENT 1
 #define SEAL 2
 
-bit ignores_conditions;
+bit ignores_conditions, is_fenced, is_acknowledged, is_ended;
 byte version, user_count, slot;
 
 active proctype change_store() { ignores_conditions = 1 }
@@ -35,13 +39,29 @@ active [2] proctype write_register() {
     assert(user_count == 1)
 }
 
-active proctype write_segment() { d_step { slot == EMPTY -> slot = SEGMENT } }
+#ifdef REACH_STALE_HEAD_LOSES_SEGMENT
+#define reads_open_head (!is_fenced || ignores_conditions)
+#else
+#define reads_open_head !is_fenced
+#endif
+
+active proctype write_segment() {
+#ifdef REACH_WRITER_REOPENS_HEAD
+    d_step { !is_fenced || ignores_conditions -> is_fenced = 0 }
+#endif
+    d_step { slot == EMPTY || ignores_conditions -> slot = SEGMENT }
+    d_step { reads_open_head -> is_acknowledged = 1; assert(!is_ended) }
+}
 
 active proctype seal_log() {
-    bit was_unsafe, was_written;
+    bit was_unsafe;
     slot == EMPTY;  /* An earlier walk. */
-    d_step { was_unsafe = ignores_conditions; was_written = slot == SEGMENT }
-#ifndef MUTANT_SEAL_USES_EARLIER_WALK
+    was_unsafe = ignores_conditions;
+#ifdef MUTANT_WALK_PRECEDES_FENCE
+    slot == EMPTY;
+#endif
+    is_fenced = 1;
+#if !defined(MUTANT_SEAL_USES_EARLIER_WALK) && !defined(MUTANT_WALK_PRECEDES_FENCE)
     slot == EMPTY;
 #endif
 #ifndef MUTANT_SEAL_IS_NOT_CHECKED
@@ -52,7 +72,9 @@ active proctype seal_log() {
 #ifdef REACH_SEAL_REPLACES_SEGMENT
         assert(slot == EMPTY);
 #endif
-        assert(slot == EMPTY || (!was_unsafe && !was_written));
-        slot = SEAL
+        assert(slot == EMPTY || !was_unsafe);
+        assert(!is_acknowledged);
+        slot = SEAL;
+        is_ended = 1
     }
 }

@@ -16,11 +16,9 @@
  * MUTANT_RESTORE_WRITER_FALLS_BACK shows. REACH_RESTORE_WITH_GUARDED_FALLBACK_FAILS shows that no use
  * of the head and of the third bucket changes that. REACH_RESTORE_WITH_INTERSECTING_QUORUMS_FAILS shows
  * that the readers of S50 remain unsafe even if the writer otherwise needs all three buckets.
- * Abstractions: a request and the check of the bucket's identity are one step, since a bucket does not
- * lose its objects and return within the age limit of a check. A deletion ends the validity of the
- * writer's checks if the mirror has changed since, by the same limit. Each check precedes its write,
- * which is the weaker order. S8 discards the reads and seals
- * of a slot below the floor.
+ * REACH_DELETED_COPY_LOSES_SEGMENT shows the loss if a bucket drops a copy and keeps its identity.
+ * Abstractions: a request and the later check of the bucket's identity are one step, since an identity
+ * never returns. No step depends on time. S8 discards the reads and seals of a slot below the floor.
  */
 #define EMPTY 0
 #define FIRST 1
@@ -35,17 +33,17 @@ byte life = FIRST;
 byte view[3] = UNKNOWN, proposal;  /* Of read_and_seal, like `was_reported`. */
 bit was_reported;
 byte sent_proposal;  /* For the standard bucket, which may apply it at any later time. */
-bit is_written[3], is_checked[3], has_outdated_check, needs_head_read;
+bit is_written[3], is_checked[3];
 byte reported_value;  /* Only the assertions and the collector's precondition read it. */
+bit has_outdated_identity;  /* Only the mutants set it. */
 
-#ifdef MUTANT_EMPTY_BUCKET_COUNTS
+#if defined(MUTANT_EMPTY_BUCKET_COUNTS)
 #define is_intact(bucket) true
 #else
-#define is_intact(bucket) (bucket != 0 || !is_lost)
+#define is_intact(bucket) (bucket != 0 || !is_lost || has_outdated_identity)
 #endif
 #define count_in(array, value) ((array[0] == value) + (array[1] == value) + (array[2] == value))
 #define clear_view() view[0] = UNKNOWN; view[1] = UNKNOWN; view[2] = UNKNOWN
-#define is_accepted(bucket) (is_written[bucket] && is_checked[bucket])
 
 #ifdef MUTANT_WRITER_ACCEPTS_ONE_COPY
 #define WRITE_QUORUM 1
@@ -63,8 +61,7 @@ inline report_value(value) {
 
 inline reset_writer() {
     is_written[0] = 0; is_written[1] = 0; is_written[2] = 0;
-    is_checked[0] = 0; is_checked[1] = 0; is_checked[2] = 0;
-    has_outdated_check = 0; needs_head_read = 0
+    is_checked[0] = 0; is_checked[1] = 0; is_checked[2] = 0
 }
 
 #ifdef MUTANT_RESTORE_MIRROR_NOT_READ
@@ -73,32 +70,32 @@ inline reset_writer() {
 #define is_mirror_own(bucket) !is_mirror_foreign[bucket]
 #endif
 
+#define has_write_quorum (count_in(is_written, 1) >= WRITE_QUORUM)
+#ifdef MUTANT_RESTORE_OLD_CHECK_COUNTS
+#define may_check_mirror true
+#else
+#define may_check_mirror has_write_quorum
+#endif
+
 /* A write may be applied without a reply, also in a bucket that has returned empty. */
 #define write_copy(bucket) \
     :: d_step { zonal[bucket] == EMPTY -> zonal[bucket] = life } \
     :: d_step { zonal[bucket] == EMPTY && is_seal_sent -> zonal[bucket] = SEAL } \
-    :: d_step { zonal[bucket] == life && is_intact(bucket) && is_checked[bucket] -> \
-                is_written[bucket] = 1 } \
-    :: d_step { is_mirror_own(bucket) && is_intact(bucket) -> is_checked[bucket] = 1 }
+    :: d_step { zonal[bucket] == life && is_intact(bucket) -> is_written[bucket] = 1 } \
+    :: d_step { may_check_mirror && is_mirror_own(bucket) && is_intact(bucket) -> \
+                is_checked[bucket] = 1 }
 
 /* The checkpoint or the fence reaches the mirrors before it permits a deletion (S52). */
 #define change_mirror(bucket) \
     :: d_step { reported_value != EMPTY && !is_mirror_foreign[bucket] && is_intact(bucket) -> \
-                is_mirror_foreign[bucket] = 1; has_outdated_check = count_in(is_checked, 1) > 0 }
+                is_mirror_foreign[bucket] = 1 }
 #ifdef MUTANT_RESTORE_ONE_MIRROR_SUFFICES
 #define MIRROR_QUORUM 1
 #else
 #define MIRROR_QUORUM 2
 #endif
 
-#define delete_object(object) \
-    :: d_step { is_collectable && object != EMPTY -> \
-                object = EMPTY; needs_head_read = needs_head_read || has_outdated_check }
-#ifdef MUTANT_RESTORE_OLD_CHECK_COUNTS
-#define is_confirmed true
-#else
-#define is_confirmed (!needs_head_read || !is_head_foreign)
-#endif
+#define delete_object(object) :: d_step { is_collectable && object != EMPTY -> object = EMPTY }
 
 /* At retirement, a seal replaces each losing segment (S51). */
 #ifdef MUTANT_ZONAL_SEAL_IS_DELETED
@@ -113,7 +110,7 @@ inline reset_writer() {
 active proctype run_writer_and_collector() {
     do
     write_copy(0) write_copy(1) write_copy(2)
-    :: d_step { is_accepted(0) + is_accepted(1) + is_accepted(2) >= WRITE_QUORUM && is_confirmed ->
+    :: d_step { has_write_quorum && (count_in(is_checked, 1) >= 2 || !is_head_foreign) ->
 #ifdef REACH_RESTORE_SECOND_LIFE_ACKNOWLEDGES
                 assert(life == FIRST);
 #endif
@@ -133,6 +130,15 @@ active proctype run_writer_and_collector() {
 #endif
     :: d_step { standard == EMPTY && sent_proposal != EMPTY -> standard = sent_proposal }
     :: d_step { !is_lost -> is_lost = 1; zonal[0] = EMPTY; is_mirror_foreign[0] = 0 }
+#ifdef MUTANT_IDENTITY_CHECK_PRECEDES_REQUEST
+    :: d_step { !is_lost -> has_outdated_identity = 1 }
+#endif
+#ifdef MUTANT_CREATE_RESTORES_IDENTITY
+    :: d_step { is_lost -> has_outdated_identity = 1 }
+#endif
+#ifdef REACH_DELETED_COPY_LOSES_SEGMENT
+    :: d_step { !is_lost && zonal[0] == FIRST -> zonal[0] = EMPTY }
+#endif
     change_mirror(0) change_mirror(1) change_mirror(2)
     :: d_step { (reported_value == FIRST || reported_value == SECOND) &&
                 count_in(is_mirror_foreign, 1) >= MIRROR_QUORUM ->

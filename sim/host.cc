@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kFailedStartDowntime = 200ms;
 // Writes are rarer than reads, and more depends on the moments around them.
 constexpr double kWriteFaultFactor = 4;
+constexpr double kMachinePauseProbability = 0.5;
+constexpr Duration kClockLagDuration = 3s;
 
 }  // namespace
 
@@ -62,8 +64,11 @@ void Host::Close(Duration downtime) {
 
 void Host::Pause(Duration duration) {
   if (node_ != nullptr && !node_->runtime().is_paused()) {
-    context_.reporter.Trace("{} pauses for {} ms", address_, duration / 1ms);
-    node_->runtime().Pause();
+    const bool stops_clock = context_.random.DrawBool(kMachinePauseProbability);
+    context_.reporter.Trace("{} pauses for {} ms{}", address_, duration / 1ms,
+                            stops_clock ? ", with its monotonic clock" : "");
+    node_->runtime().Count<"sim.machine_pauses">(stops_clock ? 1 : 0);
+    stops_clock ? node_->runtime().PauseMachine() : node_->runtime().Pause();
     tasks_.Spawn(ResumeLater(process_number_, std::min(context_.GetTime() + duration, end_time_)));
   }
 }
@@ -82,6 +87,11 @@ Task<> Host::ResumeLater(uint64_t process_number, TimePoint time) {
   if (process_number == process_number_ && !is_ending_) {
     context_.reporter.Trace("{} resumes", address_);
     node_->runtime().Resume();
+  }
+  // The clients and the checks of liveness state their deadlines by the scheduler's clock.
+  co_await SleepUntil(std::min(time + kClockLagDuration, end_time_));
+  if (process_number == process_number_ && !is_ending_) {
+    node_->runtime().RemoveClockLag();
   }
 }
 

@@ -390,12 +390,20 @@ class Scenario {
     }
     Acknowledge(deployment_.PublishParts(node, "-recent"));
     cluster_.scheduler().RunFor(lacks_segments ? 0ms : 200ms);
-    if (deployment_.DrawBelow(2) == 0) {
+    // The buckets of a paused leader are only unreachable, and return before it resumes.
+    const bool is_paused = deployment_.DrawBelow(3) == 0;
+    if (is_paused) {
+      node.runtime().PauseMachine();
+    } else if (deployment_.DrawBelow(2) == 0) {
       cluster_.CrashNode(node);
     }
-    DropZonalBuckets(kZonalQuorum);
-    cluster_.scheduler().RunFor(2 * kMaxCheckAge);
+    DropZonalBuckets(is_paused ? 0 : kZonalQuorum);
+    cluster_.scheduler().RunFor(2s);
     cluster_.zonal_buckets().SetFaults({});
+    for (size_t index = 0; is_paused && index < kZonalQuorum; ++index) {
+      cluster_.zonal_buckets().server(index).SetFaults(
+          {{.error_before_apply = 1, .read_error = 1}});
+    }
 
     SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
     DEED_CHECK(admin.Run(DisableZonalLogs(admin.pool(), kNoDeadline)).ok());
@@ -419,6 +427,11 @@ class Scenario {
         successor.Run(successor.Publish({"table", "new", {}}, {{"data", ""}}));
     reporter_.Check(outcome.ok() && outcome->kind == OutcomeKind::kCommitted,
                     "S77: the repaired pool accepts no writes");
+    if (is_paused) {
+      cluster_.zonal_buckets().SetFaults({});
+      node.runtime().Resume();
+      Acknowledge(deployment_.PublishParts(node, "-resumed"));
+    }
     CheckParts(successor);
   }
 

@@ -64,7 +64,7 @@ Task<> ZonalFaultDriver::InjectFaults() {
         break;
       case 3:
         if (!std::exchange(has_loss_, true)) {
-          tasks_.Spawn(LoseBucket(index, random_.DrawDuration(2 * kMaxCheckAge, 4 * kMaxCheckAge)));
+          tasks_.Spawn(LoseBucket(index, random_.DrawDuration(10ms, 4s)));
         }
         break;
       default:

@@ -34,7 +34,7 @@ void ZonalOracle::ObserveZonal(size_t bucket_index, const AppliedChange& change)
   const Trailer trailer = *DecodeTrailer(change.body);
   reporter_.Trace("{} zonal bucket {} {} {} ({} bytes)", change.client, bucket_index,
                   change.is_delete ? "deleted" : "wrote", key, change.body.size());
-  if (key == kZonalIdentityKey) {
+  if (key == kZonalIdentityKey && trailer.kind == ObjectKind::kZonalSet) {
     joined_directories_.at(bucket_index).insert(GetSetDirectory(change.key));
   }
   if (!IsZonalSlotKey(key)) {

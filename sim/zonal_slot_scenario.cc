@@ -22,6 +22,8 @@ using enum StoreMethod;
 constexpr int kSlotCount = 24;
 constexpr int kStepsPerSlot = 8;
 constexpr Duration kStepTimeout = 500ms;
+constexpr Duration kStragglerDuration = 2s;
+constexpr Duration kWriteDelay = 3s;
 // S96: a restored writer is safe by default, although two buckets fail for longer than the delay.
 const ZonalLog::Fallback kDefaultFallback{NodeOptions().allows_zonal_fallback, kStepTimeout / 5};
 
@@ -81,7 +83,7 @@ class SlotScenario {
             .error_before_apply = random_.DrawBool(0.35) ? 1.0 : 0.0}});
     }
     std::optional<T> result = co_await RunWithDeadline(runtime_, std::move(task), GetDeadline());
-    co_await Sleep(runtime_, 2 * kMaxCheckAge);
+    co_await Sleep(runtime_, kStragglerDuration);
     co_return result;
   }
 
@@ -136,7 +138,7 @@ class SlotScenario {
       std::ignore = co_await DeleteKeys(client_.pool, {slot_.ToKey()}, GetDeadline());
     }
     is_write_delayed_ = false;
-    co_await scope.Join(0, GetDeadline() + 2 * kMaxCheckAge);
+    co_await scope.Join(0, GetDeadline() + kStragglerDuration);
     co_return is_collectable;
   }
 
@@ -153,7 +155,7 @@ class SlotScenario {
   Duration InterceptEvent(const StoreEvent& event) {
     const bool is_delayed = is_write_delayed_ && event.method != kDelete && !event.is_reply &&
                             event.key.ends_with(slot_.ToKey()) && delayed_write_count_++ > 0;
-    return is_delayed ? 3 * kMaxCheckAge : Duration::zero();
+    return is_delayed ? kWriteDelay : Duration::zero();
   }
 
   void RecordContent(std::string_view source, const std::string& content) {

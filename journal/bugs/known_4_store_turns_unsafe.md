@@ -1,6 +1,6 @@
 # A store that turns unsafe breaks the promises until the next check
 
-**Found by** a model-run review of the manual of 0.3.0, which states this limit. Version 0.5.0 [checks the store around each takeover](../store-checks.md#checks-around-takeovers) (S99).
+**Open.** **Found by** a model-run review of the manual of 0.3.0, which states this limit. Version 0.5.0 [checks the store around each takeover](../store-checks.md#checks-around-takeovers) (S99).
 
 **Symptom.** If the store or a proxy starts to ignore conditions or to cache replies, nodes keep acknowledging for up to 90 s.
 
@@ -23,11 +23,21 @@ after each write instead of beside it. It would leave the stale reads above.
 | A write with a false condition beside each segment | Finds a store that ignores all conditions at once. It doubles the PUTs, and misses one bad proxy among several, as well as every cache. |
 | Checks every few seconds | Shortens the period in proportion. Each round has 12 requests, and an idle node has a budget of one a second. |
 
-S99 leaves a defect that begins after a sealer's check, or affects only the old leader's path or the zonal buckets. Two rules limit all three to a leader that commits while it is sealed.
-The sealer walks the log again (S131), so it replaces no segment of a crashed or paused leader. A leader acknowledges only with a read of its open head from the last second (S5).
-`REACH_SEAL_REPLACES_SEGMENT` in `model/unsafe_store.pml` shows the rest. Closing it needs the head read after each write instead of beside it, which adds a GET's latency to every publish.
-A delayed write that should have been rejected can also replace a seal or a register; its sender acknowledges nothing, but the pool may need a repair.
+## What the order of the requests closes
+
+S99 leaves a defect that begins after a sealer's check, or affects only the old leader's path or the zonal buckets. The leader reads its head after each write (S5), and the sealer walks after
+its fence (S131). So [a seal replaces no acknowledged segment](known_k1_unsafe_store_loses_commit.md), and a segment that replaces a seal is not acknowledged.
+
+`model/unsafe_store.pml` has both orders, and shows three losses that remain with them:
+
+| Flag | Loss |
+|---|---|
+| `REACH_WRITER_REOPENS_HEAD` | The leader's delayed write of its head replaces the fence. Its next segment replaces the seal, and is acknowledged. |
+| `REACH_SEAL_REPLACES_SEGMENT` | A delayed seal replaces an unacknowledged segment, which another node may have read and served. |
+| `REACH_STALE_HEAD_LOSES_SEGMENT` | A [cache](known_k1_stale_reads_hide_commit.md) hides the fence. |
+
+A fence under a key of its own would close the first, for one more GET in each round. It was not built, since the other two remain, and a delayed write can replace a binding in the same way.
 `deed probe` through a new proxy, before the nodes use it, remains the protection.
 
 **Tests.** `ConditionVerifierTest` in `tests/library/pool_setup_test.cc`, `sim/unsafe_takeover_scenario.cc` and `sim/unsafe_store_check.cc`.
-`LogTest.KnownBugSealReplacesAConcurrentSegmentIfTheStoreTurnsUnsafeAfterItsCheck` is expected to fail.
+`LogTest.KnownBugWriterReopensItsSealedLogIfTheStoreTurnsUnsafe` and the script `unsafe_store_reopens_sealed_log` are expected to fail.

@@ -85,7 +85,7 @@ class FaultInjection {
 
   Task<> LoseZonalBucket() {
     CutOffZonalBuckets(1);
-    co_await Sleep(fleet_.runtime(), 2 * kMaxCheckAge);
+    co_await Sleep(fleet_.runtime(), 2s);
     fleet_.cluster().zonal_buckets().server(0).DropObjects();
     SetStoreFaults({});
   }

@@ -175,8 +175,8 @@ Task<Result<Cord>> SimTransport::Call(std::string address, Cord request, TimePoi
   const absl::Cleanup mark_ended = [&] { reply.Set(Cord()); };
   ++network_.request_count_;
   runtime_.ChargeCpu(&CpuCosts::peer_call, request.size());
-  network_.messages_.Spawn(
-      network_.DeliverRequest({address_, address, reply}, std::move(request), runtime_.GetTime()));
+  network_.messages_.Spawn(network_.DeliverRequest({address_, address, reply}, std::move(request),
+                                                   runtime_.GetSchedulerTime()));
   if (!co_await reply.Wait(deadline)) {
     co_return MakeError(StatusCode::kUnavailable, "no reply from {} before the deadline", address);
   }
@@ -231,7 +231,7 @@ Task<> SimTransport::ReadRequests(ConnectionMap::iterator entry) {
 
 void SimTransport::SendReply(Network::Exchange exchange, Result<Cord> reply) {
   network_.messages_.Spawn(
-      network_.DeliverReply(std::move(exchange), std::move(reply), runtime_.GetTime()));
+      network_.DeliverReply(std::move(exchange), std::move(reply), runtime_.GetSchedulerTime()));
 }
 
 }  // namespace deed::sim

@@ -42,7 +42,7 @@ SimRuntime::SimRuntime(Scheduler& scheduler, SimRuntimeOptions options)
 }
 
 uint64_t SimRuntime::GetWallTimeMs() {
-  return kStartWallTimeMs + (GetTime() - Scheduler::kStartTime + wall_clock_offset_) / 1ms;
+  return kStartWallTimeMs + (GetSchedulerTime() - Scheduler::kStartTime + wall_clock_offset_) / 1ms;
 }
 
 void SimRuntime::FillRandom(std::span<uint8_t> output) {
@@ -87,7 +87,7 @@ void SimRuntime::ChargeCpu(CpuCost CpuCosts::* kind, size_t byte_count) {
   cpu_time_ += duration_cast<Duration>(duration);
   const auto busy_duration = duration_cast<Duration>(duration * cpu_slowdown_);
   busy_time_ += busy_duration;
-  busy_until_ = GetTime() + busy_duration;
+  busy_until_ = GetSchedulerTime() + busy_duration;
 }
 
 void SimRuntime::Pause() {
@@ -95,17 +95,33 @@ void SimRuntime::Pause() {
   wakeup_.unlink();
 }
 
+void SimRuntime::PauseMachine() {
+  Pause();
+  machine_pause_time_ = machine_pause_time_.value_or(GetSchedulerTime());
+}
+
 void SimRuntime::Resume() {
   is_paused_ = false;
+  const Duration earlier_lag = clock_lag_;
+  if (const std::optional<TimePoint> pause_time = std::exchange(machine_pause_time_, {})) {
+    clock_lag_ += GetSchedulerTime() - *pause_time;
+  }
   if (wakeup_.time != kNoDeadline) {
-    RequestWakeup(wakeup_.time);
+    // A reply that has arrived during the pause is due at once.
+    RequestWakeup(clock_lag_ == earlier_lag ? wakeup_.time - clock_lag_ : TimePoint::min());
+  }
+}
+
+void SimRuntime::RemoveClockLag() {
+  if (std::exchange(clock_lag_, {}) > Duration::zero()) {
+    RequestWakeup(TimePoint::min());
   }
 }
 
 void SimRuntime::RequestWakeup(TimePoint time) {
   wakeup_.unlink();
-  wakeup_.time =
-      std::max(time, GetTime()) + GenerateDuration(random_, options_.max_scheduling_delay);
+  wakeup_.time = std::max(time, GetTime()) + clock_lag_ +
+                 GenerateDuration(random_, options_.max_scheduling_delay);
   if (!is_paused_) {
     scheduler_.wakeups_.insert(wakeup_);
   }

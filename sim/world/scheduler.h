@@ -75,7 +75,8 @@ struct SimRuntimeOptions {
 };
 
 // The Runtime of one simulated process, on one core. Its monotonic clock is the scheduler's, except
-// that it is ahead by the CPU time that the process has been charged and has not yet waited for.
+// that it is ahead by the CPU time that the process has been charged and has not yet waited for,
+// and behind by the pauses of its machine.
 class SimRuntime final : public Runtime {
  public:
   // The wall clock at the start of a simulation.
@@ -83,7 +84,9 @@ class SimRuntime final : public Runtime {
 
   explicit SimRuntime(Scheduler& scheduler, SimRuntimeOptions options = {});
 
-  TimePoint GetTime() override { return std::max(scheduler_.GetTime(), busy_until_); }
+  TimePoint GetTime() override { return GetSchedulerTime() - clock_lag_; }
+  // The same instant by the scheduler's clock.
+  TimePoint GetSchedulerTime() const { return std::max(scheduler_.GetTime(), busy_until_); }
   uint64_t GetWallTimeMs() override;
   void FillRandom(std::span<uint8_t> output) override;
   void Offload(std::move_only_function<void()> work,
@@ -101,7 +104,11 @@ class SimRuntime final : public Runtime {
 
   // No Task of a paused runtime runs, while its clocks advance.
   void Pause();
+  // The same, but its monotonic clock stops too, as in a paused virtual machine.
+  void PauseMachine();
   void Resume();
+  // Advances the monotonic clock to the scheduler's. To the process, that is an ordinary pause.
+  void RemoveClockLag();
   bool is_paused() const { return is_paused_; }
 
   // Moves this process's wall clock, forwards or backwards.
@@ -145,6 +152,8 @@ class SimRuntime final : public Runtime {
   SeededRandom random_;
   Scheduler::Wakeup wakeup_;
   bool is_paused_ = false;
+  std::optional<TimePoint> machine_pause_time_;
+  Duration clock_lag_{};
   Duration wall_clock_offset_{};
   double cpu_slowdown_ = 1;
   Duration cpu_time_{};

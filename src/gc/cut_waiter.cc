@@ -27,6 +27,8 @@ constexpr Duration kMaxCutDelay = 10s;
 // state.
 constexpr Duration kSuspicionDelay = 1s;
 constexpr Duration kMinSilence = 500ms;
+// An outage uses up a writer's retry budget, so its next try may follow the outage by seconds.
+constexpr Duration kWriterRetryDelay = 3s;
 // About the time that a round needs after its cut.
 constexpr Duration kFoldDuration = 1s;
 constexpr Duration kMaxPingWait = 250ms;
@@ -182,7 +184,8 @@ class CutWaiter {
     if (!log.detector) {
       const Duration epoch_delay = std::chrono::milliseconds(member.epoch_delay_ms());
       log.detector.emplace(FailureDetector::Timeouts{
-          GetSilenceTimeout(epoch_delay), epoch_delay + actor_.tuning.reachable_seal_delay});
+          GetSilenceTimeout(epoch_delay), epoch_delay + actor_.tuning.reachable_seal_delay,
+          kWriterRetryDelay});
       log.tail = std::make_unique<LogTail>(actor_.pool, log.status->log());
     }
     observation.is_reachable = member.peer_address().empty() || co_await HasAnsweredPing(log);

@@ -29,7 +29,7 @@ bool FailureDetector::Observe(const Observation& observation) {
       std::max(kMinLateDuration, kMinLateRoundTrips * observation.median_write_latency)) {
     // The writer may need as long again to recover from the same cause.
     answer_start_time = std::min(now, answer_start_time + 2 * duration);
-    silence_start_time_ = std::min(now, silence_start_time_ + 2 * duration);
+    silence_start_time_ = std::min(now + timeouts_.recovery, silence_start_time_ + 2 * duration);
   }
   if (observation.end_position && !end_position_) {
     // The log may have reached its end only near the end of a long first read.

@@ -19,6 +19,8 @@ class FailureDetector {
     Duration silence{};
     // For any writer.
     Duration answer{};
+    // The most by which `silence` starts later than the end of an outage of the store.
+    Duration recovery{};
   };
 
   struct Observation {

@@ -124,22 +124,36 @@ Duration HeadMonitor::GetReadRoundInterval() const {
   return pool_.control_reads.latency.median() / kSpacingDivisor;
 }
 
+// A round beside the write of a standard log has time to spare. Any other delays its segments.
 TimePoint HeadMonitor::GetMinSegmentRoundTime() const {
-  return last_segment_round_time_ + pool_.control_writes.latency.median() / kSpacingDivisor;
+  const bool delays_segments =
+      writer_.zonal() != nullptr || writer_.slots().HasUnconfirmedSegment();
+  const Duration latency =
+      (delays_segments ? pool_.control_reads : pool_.control_writes).latency.median();
+  return last_segment_round_time_ + latency / kSpacingDivisor;
 }
 
-// The round that checks a segment also proves the reads that wait, at no further cost. A zonal log
-// has no such rounds.
+// A zonal segment needs only a read of the head beside its write (S52).
+bool HeadMonitor::IsSegmentRoundNeeded() const {
+  const SlotTracker& slots = writer_.slots();
+  return slots.HasUnconfirmedSegment() ||
+         (writer_.zonal() != nullptr ? slots.HasNewSegment() : slots.HasNewRepeatedSegment());
+}
+
+// The round that checks a segment also proves the reads that wait, at no further cost.
 TimePoint HeadMonitor::GetReadRoundTime() const {
   const TimePoint time =
       read_round_refill_time_ - (kMaxReadRoundBurst - 1) * GetReadRoundInterval();
+  if (writer_.slots().HasUnconfirmedRead()) {
+    return time;
+  }
   const TimePoint sharing_deadline =
       oldest_read_time_ + (pool_.cpu_load->IsScarce(oldest_read_time_)
                                ? pool_.control_writes.latency.median()
                                : pool_.control_reads.latency.median() / kSharingDelayDivisor);
   const bool shares_round =
       writer_.zonal() == nullptr && GetMinSegmentRoundTime() < sharing_deadline &&
-      (writer_.slots().HasNewSegment() || writer_.GetNextSendTime() < sharing_deadline);
+      (IsSegmentRoundNeeded() || writer_.GetNextSendTime() < sharing_deadline);
   return shares_round ? std::max(time, sharing_deadline) : time;
 }
 
@@ -147,10 +161,11 @@ TimePoint HeadMonitor::GetNextRoundTime() const {
   const SlotTracker& slots = writer_.slots();
   TimePoint time = last_read_time_ + (IsWriterBusy() ? options_.busy_head_poll_interval
                                                      : options_.idle_head_poll_interval);
-  if (writer_.zonal() != nullptr ? slots.HasUnconfirmedSegment() : slots.HasNewSegment()) {
+  if (IsSegmentRoundNeeded()) {
     time = std::min(time, GetMinSegmentRoundTime());
   }
-  if (slots.HasNewRead() && !pool_.controller->reads().IsLimited()) {
+  if ((slots.HasNewRead() || slots.HasUnconfirmedRead()) &&
+      !pool_.controller->reads().IsLimited()) {
     time = std::min(time, GetReadRoundTime());
   }
   return time;
@@ -171,15 +186,18 @@ Task<> HeadMonitor::RunPoller() {
     stall_start_time_ = stall_start_time_.value_or(last_read_time_);
     const bool serves_reads =
         !pool_.controller->reads().IsLimited() || last_read_time_ >= next_proof_time;
-    if (serves_reads && writer_.slots().HasNewRead()) {
+    const bool starts_proof = serves_reads && writer_.slots().HasNewRead();
+    if (starts_proof) {
       next_proof_time = last_read_time_ + kLimitedProofInterval;
+    }
+    if (starts_proof || writer_.slots().HasUnconfirmedRead()) {
       // A round that a segment has started may find the bucket empty.
       const Duration interval = GetReadRoundInterval();
       read_round_refill_time_ =
           interval + std::clamp(read_round_refill_time_, last_read_time_,
                                 last_read_time_ + (kMaxReadRoundBurst - 1) * interval);
     }
-    if (writer_.slots().HasNewSegment()) {
+    if (IsSegmentRoundNeeded()) {
       last_segment_round_time_ = last_read_time_;
     }
     rounds_.Spawn(RunRound(writer_.slots().StartRound(serves_reads), std::move(permit)));

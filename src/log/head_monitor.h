@@ -66,6 +66,7 @@ class HeadMonitor {
   bool IsWriterBusy() const;
   Duration GetReadRoundInterval() const;
   TimePoint GetMinSegmentRoundTime() const;
+  bool IsSegmentRoundNeeded() const;
   TimePoint GetReadRoundTime() const;
   TimePoint GetNextRoundTime() const;
   Task<> RunRound(SlotTracker::Round round, Permit permit);

@@ -81,10 +81,6 @@ struct LogOptions {
   // How soon a writer notices a fence or a release request.
   Duration busy_head_poll_interval = 200ms;
   Duration idle_head_poll_interval = 2500ms;
-
-  // A lower bound on the time from a checkpoint to the deletion of the slots below it. Two reads
-  // within this time need no order.
-  Duration min_deletion_delay = 1s;
 };
 
 }  // namespace deed

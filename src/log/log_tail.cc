@@ -140,17 +140,11 @@ Task<Status> LogTail::CreateSeal() {
     }
   };
   start_check();  // It runs beside the fence if the log is known to need a seal.
-  // S131: if the store turns unsafe after the check, the seal still replaces no earlier segment.
-  std::optional<Future<Status>> walk;
-  if (check) {
-    has_poll_request_ = true;
-    walk = SpawnFuture(scope, refresher_.Run(kNoDeadline));
-  }
   DEED_CO_RETURN_IF_ERROR(
       (co_await FenceHead(pool_, log_, pool_.runtime.GetTime() + kStallTimeout)).status());
-  if (walk) {
-    DEED_CO_RETURN_IF_ERROR(co_await walk->Take());
-  } else if (!view_) {
+  // S131: a walk after the fence finds every segment that the writer can acknowledge, so a seal
+  // replaces none of them even if the store turns unsafe after the check.
+  if (check || !view_) {
     DEED_CO_RETURN_IF_ERROR((co_await PollView(kNoDeadline)).status());
   }
   start_check();

@@ -45,7 +45,6 @@ LogWriter::LogWriter(PoolAccess& pool, LogId log, const LogOptions& options)
       log_(log),
       options_(options),
       zonal_(OpenZonalLog(pool, log, options)),
-      slots_(options.min_deletion_delay),
       writes_(pool.runtime),
       tasks_(pool.runtime) {
   DEED_CHECK(options.pipeline_depth <= kMaxPipelineDepth);
@@ -175,7 +174,7 @@ void LogWriter::Advance() {
   }
   const uint64_t proven_position = slots_.proven_position();
   const uint64_t durable_position = slots_.durable_position();
-  slots_.Advance(pool_.runtime.GetTime());
+  slots_.Advance();
   if (zonal_ != nullptr) {
     zonal_->SetDurablePosition(slots_.durable_position());
   }
@@ -191,7 +190,7 @@ void LogWriter::Advance() {
   unanswered_ids_.erase(unanswered_ids_.begin(), unanswered_ids_.lower_bound(effective_position()));
   pool_.guard->RecordAcknowledgedPosition(log_, effective_position());
   NotifyWaiters(effective_position());
-  if (zonal_ != nullptr && slots_.HasUnconfirmedSegment()) {
+  if (slots_.HasUnconfirmedSegment() || slots_.HasUnconfirmedRead()) {
     round_needed_.NotifyAll();
   }
   advanced_.NotifyAll();

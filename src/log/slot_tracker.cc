@@ -4,19 +4,8 @@
 #include <limits>
 
 #include "base/errors.h"
-#include "log/log_options.h"
 
 namespace deed {
-namespace {
-
-// A segment with a mirror check accepts a read of the head that is older by this much. That read
-// only detects a replaced pool (S27), and an idle log repeats it at this interval.
-constexpr Duration kExtraHeadAge = 2s;
-
-}  // namespace
-
-SlotTracker::SlotTracker(Duration min_deletion_delay)
-    : min_deletion_delay_(min_deletion_delay), slots_(1 + kMaxRepeatDistance) {}
 
 void SlotTracker::CloseSlot(bool is_continued, uint32_t next_repeat_distance) {
   DEED_CHECK(next_repeat_distance <= kMaxRepeatDistance);
@@ -132,11 +121,10 @@ bool SlotTracker::IsChecked(uint64_t sequence) const {
 }
 
 bool SlotTracker::IsConfirmed(const Conclusion& conclusion) const {
-  return open_round_ >= conclusion.round &&
-         open_send_time_ >= conclusion.time - min_deletion_delay_;
+  return open_round_ >= conclusion.head_round;
 }
 
-void SlotTracker::Advance(TimePoint now) {
+void SlotTracker::Advance() {
   while (GetSlot(proven_position_).is_proven) {
     ++proven_position_;
   }
@@ -147,14 +135,17 @@ void SlotTracker::Advance(TimePoint now) {
     ++checked_position_;
   }
   while (settled_position_ < std::min(durable_position_, checked_position_)) {
-    if (const Slot& slot = GetSlot(settled_position_++); !slot.is_continued) {
-      settled_segments_.push_back(slot.has_mirror_check
-                                      ? Conclusion{0, now - kExtraHeadAge, settled_position_}
-                                      : Conclusion{slot.first_round, now, settled_position_});
+    const Slot& slot = GetSlot(settled_position_++);
+    // The mirrors show no fence of a repair that could not reach them (S77).
+    settled_head_round_ =
+        std::max(settled_head_round_, slot.has_mirror_check ? slot.first_round : sent_round_ + 1);
+    if (!slot.is_continued) {
+      settled_segments_.push_back(
+          {.head_round = settled_head_round_, .position = settled_position_});
     }
   }
   if (HasUnsettledRead()) {
-    SettleReads(now);
+    SettleReads();
   }
   for (; !settled_segments_.empty() && IsConfirmed(settled_segments_.front());
        settled_segments_.pop_front()) {
@@ -162,7 +153,7 @@ void SlotTracker::Advance(TimePoint now) {
   }
   for (; !settled_reads_.empty() && IsConfirmed(settled_reads_.front());
        settled_reads_.pop_front()) {
-    proven_read_round_ = settled_reads_.front().round;
+    proven_read_round_ = settled_reads_.front().read_round;
   }
   for (; first_sequence_ < std::min(proven_position_, settled_position_); ++first_sequence_) {
     slots_.pop_front();
@@ -171,7 +162,7 @@ void SlotTracker::Advance(TimePoint now) {
 
 // Nothing unknown is in effect if some slot had neither a segment nor a copy, and all earlier slots
 // are checked.
-void SlotTracker::SettleReads(TimePoint now) {
+void SlotTracker::SettleReads() {
   RoundNumber newest_round = 0;
   for (uint64_t sequence = first_sequence_; sequence <= checked_position_; ++sequence) {
     RoundNumber round = std::numeric_limits<RoundNumber>::max();
@@ -182,16 +173,28 @@ void SlotTracker::SettleReads(TimePoint now) {
   }
   if (newest_round > settled_read_round_) {
     settled_read_round_ = newest_round;
-    settled_reads_.push_back({newest_round, now});
+    settled_reads_.push_back({.head_round = sent_round_ + 1, .read_round = newest_round});
   }
 }
 
 bool SlotTracker::HasNewSegment() const { return closed_position_ > round_position_; }
 
+bool SlotTracker::HasNewRepeatedSegment() const {
+  for (uint64_t sequence = std::max(round_position_, checked_position_);
+       sequence < closed_position_; ++sequence) {
+    if (GetRepeatDistance(sequence) > 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool SlotTracker::HasUnconfirmedSegment() const {
-  return std::ranges::any_of(settled_segments_, [this](const Conclusion& conclusion) {
-    return conclusion.round > sent_round_;
-  });
+  return !settled_segments_.empty() && settled_segments_.back().head_round > sent_round_;
+}
+
+bool SlotTracker::HasUnconfirmedRead() const {
+  return !settled_reads_.empty() && settled_reads_.back().head_round > sent_round_;
 }
 
 bool SlotTracker::HasWaiters() const {

@@ -3,14 +3,16 @@
 //
 // A process may have been restored from a snapshot of its memory, and then lacks the segments that
 // it wrote after the snapshot. So it trusts a slot only after it has checked it: the slot and those
-// that may repeat it hold no foreign object, and the head shows that none of them was collected.
-// The reads for this are sent in rounds, beside the writes.
+// that may repeat it hold no foreign object, and a later read of the head shows that none of them
+// was collected. The reads for this are sent in rounds. Only their order counts, never their age,
+// since a machine may be paused together with its clock.
 #pragma once
 
 #include <cstdint>
 #include <deque>
 #include <vector>
 
+#include "log/log_options.h"
 #include "runtime/runtime.h"
 
 namespace deed {
@@ -25,9 +27,6 @@ class SlotTracker {
     RoundNumber number = 0;
     std::vector<uint64_t> slots;
   };
-
-  // See LogOptions for `min_deletion_delay`.
-  explicit SlotTracker(Duration min_deletion_delay);
 
   // Closes the open slot. The next one may be repeated in the `next_repeat_distance` after it.
   void CloseSlot(bool is_continued, uint32_t next_repeat_distance);
@@ -50,11 +49,13 @@ class SlotTracker {
   void EndRound(const Round& round, bool has_failed);
 
   // Draws the conclusions from everything recorded so far.
-  void Advance(TimePoint now);
+  void Advance();
 
   // Each returns true if the next round would help segments or reads that lack a round.
   bool HasNewSegment() const;
-  bool HasUnconfirmedSegment() const;  // It counts only segments that are durable.
+  bool HasNewRepeatedSegment() const;  // Only these need reads of slots.
+  bool HasUnconfirmedSegment() const;  // It is durable and checked, and needs a read of the head.
+  bool HasUnconfirmedRead() const;     // The same for a read whose slots were found empty.
   bool HasNewRead() const { return has_new_read_; }
   bool HasWaiters() const;
 
@@ -86,12 +87,11 @@ class SlotTracker {
     RoundNumber empty_round = 0;  // The last one that found it empty.
   };
 
-  // A conclusion that holds once a read of the head in `round` or later shows it open. That read
-  // must not be much older than `time`, or the collector may have emptied the slots in between.
+  // A conclusion that holds once a read of the head in `head_round` or later shows it open.
   struct Conclusion {
-    RoundNumber round = 0;
-    TimePoint time;
-    uint64_t position = 0;
+    RoundNumber head_round = 0;
+    uint64_t position = 0;       // Of a segment.
+    RoundNumber read_round = 0;  // Of a read.
   };
 
   Slot& GetSlot(uint64_t sequence) { return slots_.at(sequence - first_sequence_); }
@@ -102,11 +102,11 @@ class SlotTracker {
   void AddCheckReads(uint64_t sequence, Round& round);
   void AddEndReads(Round& round);
   void AddRead(uint64_t sequence, Round& round);
-  void SettleReads(TimePoint now);
+  void SettleReads();
 
-  const Duration min_deletion_delay_;
   uint64_t first_sequence_ = 0;
-  std::deque<Slot> slots_;  // Up to the last one that may repeat the open slot.
+  // Up to the last one that may repeat the open slot.
+  std::deque<Slot> slots_{1 + kMaxRepeatDistance};
 
   uint64_t closed_position_ = 0;
   uint64_t proven_position_ = 0;
@@ -114,6 +114,7 @@ class SlotTracker {
   uint64_t checked_position_ = 0;
   uint64_t settled_position_ = 0;  // Durable and checked.
   uint64_t effective_position_ = 0;
+  RoundNumber settled_head_round_ = 0;  // The round that confirms all settled slots.
   std::deque<Conclusion> settled_segments_;
 
   RoundNumber sent_round_ = 0;

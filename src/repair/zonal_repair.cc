@@ -18,8 +18,6 @@ namespace {
 
 constexpr size_t kMaxCopiesInFlight = 16;
 constexpr Duration kQuorumTimeout = 3s;
-// Exceeds the time for which a writer that still reaches two buckets may miss a fence (S52).
-constexpr Duration kFenceDelay = 4s;
 
 Task<Status> CopySegment(PoolAccess& standard, ZonalBucket& bucket, std::string key,
                          TimePoint deadline) {
@@ -109,7 +107,6 @@ Task<Status> AbandonSet(RepairContext& context, BucketSet& set, std::vector<LogI
     DEED_CO_RETURN_IF_ERROR(
         (co_await FenceHead(context.pool, log, context.GetDeadline())).status());
   }
-  co_await Sleep(runtime, logs.empty() ? Duration::zero() : kFenceDelay);
   for (const std::unique_ptr<ZonalBucket>& bucket : set.buckets) {
     DEED_CO_RETURN_IF_ERROR(co_await CopySegments(context, *bucket));
   }

@@ -116,14 +116,14 @@ bool Resharder::SampleLogDelay() {
   const SessionPointer session = own_log_.GetSession();
   late_log_samples_ <<= 1;
   if (session != nullptr) {
-    const LogWriter& writer = session->writer();
-    const uint64_t position = writer.effective_position();
+    LogWriter& writer = session->writer();
+    const uint64_t position = writer.slots().durable_position();
     // A log that does not advance waits for the store, and not for its link.
     late_log_samples_[0] =
-        position > effective_position_ && position < appended_position_ &&
+        position > durable_position_ && position < appended_position_ &&
         writer.unproven_bytes() >= kMinLateLogBytes &&
         kLateLogReadFactor * pool_.control_reads.latency.median() < tuning_.load_interval;
-    effective_position_ = position;
+    durable_position_ = position;
     appended_position_ = writer.GetAppendedPosition();
   }
   return 2 * late_log_samples_.count() > late_log_samples_.size();

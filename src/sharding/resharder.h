@@ -59,7 +59,7 @@ class Resharder {
   // At the start of the current interval.
   TimePoint scarcity_end_time_ = TimePoint::min();
   uint64_t submission_count_ = 0;
-  uint64_t effective_position_ = 0;
+  uint64_t durable_position_ = 0;
   uint64_t appended_position_ = 0;
   std::bitset<8> late_log_samples_;          // Of the latest intervals.
   std::map<ShardId, ShardPolicy> policies_;  // Of the busy and the split namespaces.

@@ -4,6 +4,7 @@
 
 #include "attempt/reader.h"
 #include "base/logging.h"
+#include "format/envelope.h"
 #include "format/zonal_keys.h"
 
 namespace deed {
@@ -39,7 +40,10 @@ Task<Status> ZonalBucket::CheckIdentity(TimePoint deadline) {
   GetRequest request{.key = kZonalIdentityKey, .range = ByteRange{.length = 1}};
   const Result<GetReply> reply = co_await ReadVerified(
       pool_, std::move(request), [](const GetReply&) { return Status(); }, deadline);
-  if (reply.code() == StatusCode::kMissingObject && loss_.ok()) {
+  // A delayed create can bring back only the placeholder, which consists of a trailer.
+  const bool is_lost =
+      reply.ok() ? reply->object_size <= kTrailerBytes : reply.code() == StatusCode::kMissingObject;
+  if (is_lost && loss_.ok()) {
     pool_.runtime.Count<"zonal.lost_buckets">();
     loss_ = MakeError(StatusCode::kCorrupt, "the zonal bucket {} has lost its objects", name_)
                 .WithDetail(LostIdentity());

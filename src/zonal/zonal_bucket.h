@@ -17,10 +17,6 @@ namespace deed {
 inline constexpr size_t kZonalBucketCount = 3;
 inline constexpr size_t kZonalQuorum = 2;
 
-// A check that was sent beside a request counts for a reply within this time. No bucket loses its
-// objects and serves again sooner, and no slot is deleted sooner after a checkpoint or a fence.
-inline constexpr Duration kMaxCheckAge = 1s;
-
 // Returns true if `error` shows that a bucket does not exist, or has lost its objects.
 bool IsBucketLoss(const Status& error);
 
@@ -52,16 +48,13 @@ class ZonalBucket {
   // Fails with kCorrupt, from then on, if the bucket has lost its objects (S51).
   Task<Status> CheckIdentity(TimePoint deadline);
 
-  // Returns the result of `request`, provided that the bucket still had its objects then.
+  // Returns the result of `request`, provided that the bucket still had its objects then. Only a
+  // check that is sent after the reply shows that, since any time may pass between two requests.
   template <typename T>
   Task<Result<T>> RunWithIdentityCheck(Task<Result<T>> request, TimePoint deadline) {
     DEED_CO_RETURN_IF_ERROR(loss_);
-    const TimePoint start_time = pool_.runtime.GetTime();
-    TaskScope scope(pool_.runtime);
-    const Future<Status> check = SpawnFuture(scope, CheckIdentity(deadline));
     Result<T> result = co_await request;
-    DEED_CO_RETURN_IF_ERROR(co_await check.Take());
-    if (result.ok() && pool_.runtime.GetTime() > start_time + kMaxCheckAge) {
+    if (!IsTransient(result.code())) {
       DEED_CO_RETURN_IF_ERROR(co_await CheckIdentity(deadline));
     }
     co_return result;

@@ -61,18 +61,31 @@ Task<Status> CheckChecksum(ZonalBucket& bucket, TimePoint deadline) {
 }
 
 // S28: the second write shows that the bucket enforces the condition.
-Task<Status> CreateIdentity(ZonalBucket& bucket, const pb::ZonalSet& set, TimePoint deadline) {
-  DEED_CO_RETURN_IF_ERROR(co_await CheckChecksum(bucket, deadline));
+Task<Status> CreateIdentityPlaceholder(ZonalBucket& bucket, TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(
-      co_await EnsureObject(bucket.pool(), kZonalIdentityKey, EncodeSet(set), deadline));
+      co_await EnsureObject(bucket.pool(), kZonalIdentityKey, {ObjectKind::kProbe}, deadline));
   const AttemptOutcome outcome =
-      co_await CreateObject(bucket.pool(), kZonalIdentityKey, EncodeSet(set), deadline);
+      co_await CreateObject(bucket.pool(), kZonalIdentityKey, {ObjectKind::kProbe}, deadline);
   if (std::holds_alternative<Committed>(outcome)) {
     co_return MakeError(StatusCode::kMisconfigured, "the bucket {} ignores If-None-Match",
                         bucket.name());
   }
   const auto* unresolved = std::get_if<Unresolved>(&outcome);
   co_return unresolved != nullptr ? unresolved->cause : Status();
+}
+
+// S51: the identity replaces a placeholder, because a delayed copy of a create would succeed again
+// in a bucket that has returned empty.
+Task<Status> CreateIdentity(ZonalBucket& bucket, const pb::ZonalSet& set, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(co_await CheckChecksum(bucket, deadline));
+  DEED_CO_RETURN_IF_ERROR(co_await CreateIdentityPlaceholder(bucket, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(std::optional<VersionToken> token,
+                           co_await ReadVersionToken(bucket.pool(), kZonalIdentityKey, deadline));
+  if (token) {
+    DEED_CO_RETURN_IF_ERROR(co_await ReplaceObject(bucket.pool(), kZonalIdentityKey,
+                                                   std::move(token), EncodeSet(set), deadline));
+  }
+  co_return co_await bucket.CheckIdentity(deadline);
 }
 
 // Returns 0 unless a set has these buckets, and all of them have kept their objects.
@@ -207,12 +220,17 @@ Task<Status> EnableZonalLogs(PoolAccess& pool, std::vector<std::string> bucket_n
 }
 
 Task<Status> DisableZonalLogs(PoolAccess& pool, TimePoint deadline) {
-  const auto deactivate = [](pb::ZonalConfig& config) {
+  DEED_CO_ASSIGN_OR_RETURN(const Revision<pb::ZonalConfig> stored,
+                           co_await FindRegister<pb::ZonalConfig>(pool, kZonalConfigKey, deadline));
+  // A new revision makes the delayed write of an earlier EnableZonalLogs fail. That write requires
+  // an existing configuration and an upgraded pool.
+  const bool may_have_delayed_write = stored.exists() && pool.guard->is_upgraded();
+  const auto deactivate = [may_have_delayed_write](pb::ZonalConfig& config) {
     const bool is_active = config.active_number() != 0;
     config.clear_active_number();
-    return is_active;
+    return is_active || may_have_delayed_write;
   };
-  return UpdateConfig(*GetZonalStore(pool), deactivate, deadline);
+  co_return co_await UpdateConfig(*GetZonalStore(pool), deactivate, deadline);
 }
 
 Task<Status> ForgetZonalBucket(PoolAccess& pool, std::string bucket_name, TimePoint deadline) {

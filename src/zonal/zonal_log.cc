@@ -1,7 +1,6 @@
 #include "zonal/zonal_log.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "attempt/register.h"
@@ -16,6 +15,8 @@ namespace {
 
 // The remaining slots of the permitted lag are written while the update runs.
 constexpr uint64_t kSlotsPerPositionUpdate = (kMaxMirrorLagSlotCount + 1) / 2;
+// If two mirrors have not answered by then, a read of the head replaces their check.
+constexpr Duration kMirrorCheckTimeout = 500ms;
 
 bool HasVeto(const FanOut<bool>& votes) {
   for (size_t index = 0; index < kZonalBucketCount; ++index) {
@@ -91,16 +92,16 @@ Task<ZonalLog::WriteOutcome> ZonalLog::WriteSegment(Attempt attempt) {
   if (!standard_.guard->status().ok()) {
     co_return WriteOutcome::kEnded;
   }
-  const TimePoint start_time = runtime_.GetTime();
   attempt.request.body_crc32c = ComputeCrc32c(attempt.request.body);
   Votes votes(set_, &requests_);
-  const auto write_copy = [this, attempt](size_t index) { return WriteCopy(index, attempt); };
+  const auto write_copy = [this, attempt](size_t index) {
+    return set_.buckets.at(index)->RunWithIdentityCheck(WriteCopy(index, attempt), kNoDeadline);
+  };
   votes.StartAll([&](size_t index) { return RepeatUntilVote(index, write_copy); });
   if (co_await WaitBeforeFallback(votes, [&] { return IsDecided(votes); })) {
-    co_return co_await WaitForVotes(votes, start_time);
+    co_return co_await WaitForVotes(votes);
   }
-  co_return co_await Race(runtime_, WaitForVotes(votes, start_time),
-                          WriteStandardCopy(std::move(attempt)));
+  co_return co_await Race(runtime_, WaitForVotes(votes), WriteStandardCopy(std::move(attempt)));
 }
 
 void ZonalLog::SetDurablePosition(uint64_t position) {
@@ -112,7 +113,9 @@ Task<bool> ZonalLog::MirrorCheckpoint(uint64_t checkpoint_number, Epoch min_epoc
   proposed_.set_checkpoint_number(checkpoint_number);
   proposed_.set_min_epoch(min_epoch);
   Votes votes(set_, &requests_);
-  const auto raise_mirror = [this](size_t index) { return RaiseMirror(index); };
+  const auto raise_mirror = [this](size_t index) {
+    return set_.buckets.at(index)->RunWithIdentityCheck(RaiseMirror(index), kNoDeadline);
+  };
   votes.StartAll([&](size_t index) { return RepeatUntilVote(index, raise_mirror); });
   co_await WaitBeforeFallback(votes, [&] { return IsDecided(votes); });
   co_return !HasVeto(votes);
@@ -143,13 +146,11 @@ Task<Result<GetReply>> ZonalLog::CheckSlot(std::string key, TimePoint deadline) 
   co_return *std::move(stored->object);
 }
 
-// The second check shows that the mirror was not created in a bucket that had lost its objects.
 Task<Status> ZonalLog::CreateMirror(size_t index) {
   ZonalBucket& bucket = *set_.buckets.at(index);
   DEED_CO_RETURN_IF_ERROR(co_await bucket.CheckIdentity(kNoDeadline));
   DEED_CO_RETURN_IF_ERROR(
       (co_await CreateRegister(bucket.pool(), GetHeadKey(log_), proposed_, kNoDeadline)).status());
-  DEED_CO_RETURN_IF_ERROR(co_await bucket.CheckIdentity(kNoDeadline));
   has_mirror_.at(index) = true;
   co_return Status();
 }
@@ -172,12 +173,9 @@ bool ZonalLog::IsOwnAndOpen(const pb::Head& mirror) const {
 }
 
 Task<Result<bool>> ZonalLog::ReadMirror(size_t index) {
-  ZonalBucket& bucket = *set_.buckets.at(index);
+  DEED_CO_RETURN_IF_ERROR(co_await WaitForMirror(index));
   const Result<Revision<pb::Head>> mirror = co_await ReadRegister<pb::Head>(
-      bucket.pool(), GetHeadKey(log_), {kNoDeadline, Priority::kLog});
-  if (mirror.code() == StatusCode::kCorrupt) {
-    std::ignore = co_await bucket.CheckIdentity(kNoDeadline);  // Reports the loss of the bucket.
-  }
+      set_.buckets.at(index)->pool(), GetHeadKey(log_), {kNoDeadline, Priority::kLog});
   DEED_CO_RETURN_IF_ERROR(mirror.status());
   co_return IsOwnAndOpen(mirror->value);
 }
@@ -229,9 +227,6 @@ Task<Result<bool>> ZonalLog::WriteCopy(size_t index, Attempt attempt) {
   if (proposed_.durable_position() >= mirrored_positions_.at(index) + kSlotsPerPositionUpdate) {
     StartPositionUpdate(index);
   }
-  const TimePoint start_time = runtime_.GetTime();
-  TaskScope scope(runtime_);
-  const Future<Result<bool>> check = SpawnFuture(scope, ReadMirror(index));
   const AttemptOutcome outcome = co_await ResolveAttempt(
       set_.buckets.at(index)->pool(), std::move(attempt), {kNoDeadline, Priority::kLog});
   if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
@@ -241,12 +236,7 @@ Task<Result<bool>> ZonalLog::WriteCopy(size_t index, Attempt attempt) {
     co_return false;
   }
   DEED_CO_RETURN_IF_ERROR(co_await WaitForMirroredPosition(index, sequence));
-  if (has_position_veto_) {
-    co_return false;
-  }
-  // S51: after a slower write, the first check does not show that the bucket kept its objects.
-  co_return co_await (runtime_.GetTime() > start_time + kMaxCheckAge ? ReadMirror(index)
-                                                                     : check.Take());
+  co_return !has_position_veto_;
 }
 
 Task<ZonalLog::WriteOutcome> ZonalLog::WriteStandardCopy(Attempt attempt) {
@@ -257,16 +247,29 @@ Task<ZonalLog::WriteOutcome> ZonalLog::WriteStandardCopy(Attempt attempt) {
                                                        : WriteOutcome::kEnded;
 }
 
-Task<ZonalLog::WriteOutcome> ZonalLog::WaitForVotes(Votes& votes, TimePoint start_time) {
+Task<ZonalLog::WriteOutcome> ZonalLog::WaitForVotes(Votes& votes) {
   co_await votes.changed().WaitUntil([&] { return IsDecided(votes); });
   lacks_quorum_ = false;
   if (HasVeto(votes)) {
     co_return WriteOutcome::kEnded;
   }
   runtime_.Count<"zonal.quorum_segments">();
-  // S52: one bucket's check must also be recent at the time of the other bucket's write.
-  co_return runtime_.GetTime() > start_time + kMaxCheckAge ? WriteOutcome::kUnchecked
-                                                           : WriteOutcome::kChecked;
+  co_return co_await CheckMirrors();
+}
+
+// S52: two mirrors change before a slot is deleted. So if two are own and open after both writes of
+// a quorum, neither write has filled a slot that was collected.
+Task<ZonalLog::WriteOutcome> ZonalLog::CheckMirrors() {
+  Votes votes(set_, &requests_);
+  votes.StartAll([&](size_t index) {
+    return set_.buckets.at(index)->RunWithIdentityCheck(ReadMirror(index), kNoDeadline);
+  });
+  co_await votes.changed().WaitUntil([&] { return IsDecided(votes) || votes.IsFinished(); },
+                                     runtime_.GetTime() + kMirrorCheckTimeout);
+  if (HasVeto(votes)) {
+    co_return WriteOutcome::kEnded;
+  }
+  co_return IsDecided(votes) ? WriteOutcome::kChecked : WriteOutcome::kUnchecked;
 }
 
 void ZonalLog::RecordMissingQuorum() {

@@ -19,8 +19,8 @@ inline constexpr uint64_t kMaxMirrorLagSlotCount = 15;
 class ZonalLog {
  public:
   enum class WriteOutcome {
-    kChecked,    // Two buckets hold the segment, and their mirrors replace the head read of S5.
-    kUnchecked,  // The segment is proven, and still needs that read.
+    kChecked,    // Two buckets hold the segment, and two mirrors were own and open afterwards.
+    kUnchecked,  // The segment is proven, and needs a read of the head that is sent later (S5).
     kEnded,      // The log is fenced, or is continued by another run of this process.
   };
 
@@ -62,7 +62,8 @@ class ZonalLog {
   template <typename RequestVote>
   Task<Result<bool>> RepeatUntilVote(size_t index, RequestVote request_vote);
   Task<WriteOutcome> WriteStandardCopy(Attempt attempt);
-  Task<WriteOutcome> WaitForVotes(Votes& votes, TimePoint start_time);
+  Task<WriteOutcome> WaitForVotes(Votes& votes);
+  Task<WriteOutcome> CheckMirrors();
 
   // Returns false if the fallback is allowed and `is_decided` does not hold in time.
   template <typename T, typename Predicate>
@@ -77,7 +78,6 @@ class ZonalLog {
   pb::Head proposed_;
   bool lacks_quorum_ = false;  // Only the answers of two buckets end it.
   Condition quorum_lost_;
-  // The mirror existed while the bucket had its identity, so it now stands for that identity (S51).
   std::array<bool, kZonalBucketCount> has_mirror_{};
   std::array<uint64_t, kZonalBucketCount> mirrored_positions_{};
   bool has_position_veto_ = false;  // An update of the position has found the log ended.

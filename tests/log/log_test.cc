@@ -475,11 +475,11 @@ TEST_F(LogTest, SealKeepsAnEarlierSegmentIfTheStoreTurnsUnsafeAfterItsCheck) {
   EXPECT_EQ((*second_.runtime.Run(tail_.Seal(GetDeadline(), pass_check)))->end_position, 2);
 }
 
-TEST_F(LogTest, KnownBugSealReplacesAConcurrentSegmentIfTheStoreTurnsUnsafeAfterItsCheck) {
+TEST_F(LogTest, SealKeepsAConcurrentSegmentIfTheStoreTurnsUnsafeAfterItsCheck) {
   OpenLog();
   CommitSegments(1);
   EXPECT_EQ(Refresh().end_position, 1);
-  // The writer commits after the sealer's read, and before its fence.
+  // The writer commits while the sealer repeats its fence.
   server_.SetFaults(
       {{.key_prefix = GetHeadKey(kLog), .client = "second", .error_before_apply = 1}});
   const auto pass_check = [this](TimePoint deadline) -> Task<Status> {
@@ -489,9 +489,80 @@ TEST_F(LogTest, KnownBugSealReplacesAConcurrentSegmentIfTheStoreTurnsUnsafeAfter
     server_.SetDefects({.ignores_conditions = true});
     co_return status;
   };
-  const uint64_t end_position =
-      (*second_.runtime.Run(tail_.Seal(GetDeadline(), pass_check)))->end_position;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end_position, 2), "end_position");
+  EXPECT_EQ((*second_.runtime.Run(tail_.Seal(GetDeadline(), pass_check)))->end_position, 2);
+}
+
+TEST_F(LogTest, SegmentThatReplacesASealIsNotAcknowledged) {
+  OpenLog();
+  CommitSegments(1);
+  BlockSlot(1);
+  const uint64_t position = Append();
+  scheduler_.RunFor(100ms);
+  first_.runtime.PauseMachine();
+  ASSERT_EQ(Seal().end_position, 1);
+  server_.SetDefects({.ignores_conditions = true});
+  server_.SetFaults({{.key_prefix = GetHeadKey(kLog), .client = "first", .read_error = 1}});
+  first_.runtime.Resume();
+  EXPECT_FALSE(WaitUntilEffective(position).ok());
+}
+
+// The writer's overwrite of the head replaces the fence, and its next segment replaces the seal.
+TEST_F(LogTest, KnownBugWriterReopensItsSealedLogIfTheStoreTurnsUnsafe) {
+  OpenLog();
+  CommitSegments(1);
+  server_.SetFaults({{.key_prefix = GetHeadKey(kLog), .client = "first", .read_error = 1}});
+  scheduler_.RunFor(100ms);
+  first_.runtime.Pause();
+  ASSERT_EQ(Seal().end_position, 1);
+  server_.SetDefects({.ignores_conditions = true});
+  first_.runtime.Resume();
+  CreateCheckpoint();
+  server_.SetFaults({});
+  const bool is_acknowledged = WaitUntilEffective(Append()).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_acknowledged), "is_acknowledged");
+}
+
+// The writer was restored from a memory snapshot, and has forgotten its segment in slot 1. Its head
+// is still open, and its requests for that slot fail.
+class RestoredWriterTest : public LogTest {
+ protected:
+  void SetUp() override {
+    OpenLog();
+    CommitSegments(1);
+    pb::Segment segment = *Refresh().segments.at(0);
+    segment.mutable_slot()->set_sequence(1);
+    const Cord object = EncodeObject({ObjectKind::kSegment, segment.SerializeAsString()}, {});
+    ASSERT_TRUE(server_.objects().Overwrite(GetSlotKey(1), object).ok());
+    server_.SetFaults({{.key_prefix = GetSlotKey(1),
+                        .client = "first",
+                        .error_before_apply = 1,
+                        .read_error = 1}});
+  }
+
+  // Afterwards, the writer reaches the slot but not its head.
+  void CollectLogDuringMachinePause() {
+    scheduler_.RunFor(100ms);
+    first_.runtime.PauseMachine();
+    ASSERT_EQ(Seal().end_position, 2);
+    scheduler_.RunFor(10min);
+    TrimBelow(2);
+    server_.SetFaults({{.key_prefix = GetHeadKey(kLog), .client = "first", .read_error = 1}});
+    first_.runtime.Resume();
+  }
+};
+
+TEST_F(RestoredWriterTest, AcknowledgesNoSlotThatWasCollectedWhileItsMachineWasPaused) {
+  const uint64_t position = Append();
+  CollectLogDuringMachinePause();
+  EXPECT_FALSE(WaitUntilEffective(position).ok());
+  EXPECT_TRUE(server_.objects().Contains(GetSlotKey(1)));
+}
+
+TEST_F(RestoredWriterTest, ProvesNoReadByASlotThatWasCollectedWhileItsMachineWasPaused) {
+  TaskScope scope(first_.runtime);
+  const Future<Status> proof = SpawnFuture(scope, monitor_->ProveOpen(GetDeadline()));
+  CollectLogDuringMachinePause();
+  EXPECT_FALSE(first_.runtime.Run(proof.Take()).ok());
 }
 
 TEST_F(LogTest, CheckpointKeepsTheReleaseRequestForATermThatIsBeingBound) {

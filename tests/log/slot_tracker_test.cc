@@ -15,24 +15,31 @@ class SlotTrackerTest : public testing::Test {
   void SetUp() override {
     tracker_.CloseSlot(/*is_continued=*/false, /*next_repeat_distance=*/2);
     tracker_.RecordProof(0);
+    tracker_.Advance();
     tracker_.EndRound(StartRoundWithOpenHead(), /*has_failed=*/false);
     ASSERT_EQ(tracker_.effective_position(), 1);
   }
 
   SlotTracker::Round StartRoundWithOpenHead() {
     SlotTracker::Round round = tracker_.StartRound();
-    tracker_.RecordOpenHead(round.number, now_);
-    tracker_.Advance(now_);
+    tracker_.RecordOpenHead(round.number, TimePoint());
+    tracker_.Advance();
     return round;
   }
 
   void RecordEmptySlot(const SlotTracker::Round& round, uint64_t sequence) {
     tracker_.RecordEmptySlot(round.number, sequence);
-    tracker_.Advance(now_);
+    tracker_.Advance();
   }
 
-  const TimePoint now_{1min};
-  SlotTracker tracker_{/*min_deletion_delay=*/1s};
+  // Answers a round that reads only the head.
+  void ConfirmConclusions() {
+    const SlotTracker::Round round = tracker_.StartRound(/*serves_reads=*/false);
+    tracker_.RecordOpenHead(round.number, TimePoint());
+    tracker_.Advance();
+  }
+
+  SlotTracker tracker_;
 };
 
 TEST_F(SlotTrackerTest, ProofCombinesTheRepliesOfLaterRounds) {
@@ -45,8 +52,10 @@ TEST_F(SlotTrackerTest, ProofCombinesTheRepliesOfLaterRounds) {
   EXPECT_THAT(second.slots, ElementsAre(1, 2, 3));
   RecordEmptySlot(first, 1);
   RecordEmptySlot(second, 2);
+  ConfirmConclusions();
   EXPECT_LT(tracker_.proven_read_round(), required_round);
   RecordEmptySlot(first, 3);
+  ConfirmConclusions();
   EXPECT_GE(tracker_.proven_read_round(), required_round);
 }
 
@@ -58,6 +67,7 @@ TEST_F(SlotTrackerTest, ProvenSegmentTakesEffectOnlyOnceEachCarrierIsChecked) {
   for (const uint64_t sequence : {2, 3}) {
     EXPECT_EQ(tracker_.effective_position(), 1);
     RecordEmptySlot(round, sequence);
+    ConfirmConclusions();
   }
   EXPECT_EQ(tracker_.effective_position(), 2);
 }
@@ -69,6 +79,7 @@ TEST_F(SlotTrackerTest, ReadIsProvenOnlyOnceTheOpenSlotAndEachCarrierAreEmpty) {
   for (const uint64_t sequence : {1, 2, 3}) {
     EXPECT_LT(tracker_.proven_read_round(), required_round);
     RecordEmptySlot(round, sequence);
+    ConfirmConclusions();
   }
   EXPECT_GE(tracker_.proven_read_round(), required_round);
 }
@@ -80,8 +91,62 @@ TEST_F(SlotTrackerTest, RoundThatStartedBeforeAReadDoesNotProveIt) {
   for (const uint64_t sequence : round.slots) {
     RecordEmptySlot(round, sequence);
   }
+  ConfirmConclusions();
   EXPECT_GE(tracker_.proven_read_round(), first_required_round);
   EXPECT_LT(tracker_.proven_read_round(), second_required_round);
+}
+
+TEST_F(SlotTrackerTest, SegmentNeedsAHeadReadThatWasSentAfterItsProof) {
+  tracker_.CloseSlot(/*is_continued=*/false, /*next_repeat_distance=*/0);
+  const SlotTracker::Round round = StartRoundWithOpenHead();
+  for (const uint64_t sequence : round.slots) {
+    RecordEmptySlot(round, sequence);
+  }
+  const SlotTracker::Round earlier_round = tracker_.StartRound();
+  tracker_.RecordProof(1);
+  tracker_.Advance();
+  tracker_.RecordOpenHead(earlier_round.number, TimePoint());
+  tracker_.Advance();
+  EXPECT_EQ(tracker_.effective_position(), 1);
+  EXPECT_TRUE(tracker_.HasUnconfirmedSegment());
+  ConfirmConclusions();
+  EXPECT_EQ(tracker_.effective_position(), 2);
+}
+
+TEST_F(SlotTrackerTest, ReadNeedsAHeadReadThatWasSentAfterItsSlotsWereEmpty) {
+  const SlotTracker::RoundNumber required_round = tracker_.RequireReadProof();
+  const SlotTracker::Round round = StartRoundWithOpenHead();
+  for (const uint64_t sequence : round.slots) {
+    RecordEmptySlot(round, sequence);
+  }
+  EXPECT_LT(tracker_.proven_read_round(), required_round);
+  EXPECT_TRUE(tracker_.HasUnconfirmedRead());
+  ConfirmConclusions();
+  EXPECT_GE(tracker_.proven_read_round(), required_round);
+}
+
+TEST_F(SlotTrackerTest, MirrorCheckNeedsAHeadReadThatWasSentAfterTheBatchWasClosed) {
+  SlotTracker tracker;
+  tracker.RecordOpenHead(tracker.StartRound().number, TimePoint());
+  tracker.CloseSlot(/*is_continued=*/false, /*next_repeat_distance=*/0);
+  const SlotTracker::Round round = tracker.StartRound();
+  tracker.RecordCheckedProof(0);
+  tracker.Advance();
+  EXPECT_EQ(tracker.effective_position(), 0);
+  tracker.RecordOpenHead(round.number, TimePoint());
+  tracker.Advance();
+  EXPECT_EQ(tracker.effective_position(), 1);
+}
+
+TEST_F(SlotTrackerTest, MirrorCheckOfTheLastSegmentDoesNotCoverTheRestOfItsRecord) {
+  SlotTracker tracker;
+  tracker.CloseSlot(/*is_continued=*/true, /*next_repeat_distance=*/0);
+  tracker.CloseSlot(/*is_continued=*/false, /*next_repeat_distance=*/0);
+  tracker.RecordOpenHead(tracker.StartRound().number, TimePoint());
+  tracker.RecordCheckedProof(1);
+  tracker.RecordProof(0);
+  tracker.Advance();
+  EXPECT_EQ(tracker.effective_position(), 0);
 }
 
 }  // namespace

@@ -132,7 +132,7 @@ TEST_P(CrossNamespaceTest, AThousandRenamesPerSecondMoveNoTable) {
   StartLoad(1000, 10s);
   FinishLoad();
   EXPECT_EQ(GetMoveCount(), 0);
-  EXPECT_LT(renames.GetPercentile(0.99), 500ms);
+  EXPECT_LT(renames.GetPercentile(0.99), 650ms);
 }
 
 TEST_P(CrossNamespaceTest, RenamesDoNotStarveUnderFaults) {

@@ -42,6 +42,17 @@ TEST_F(FailureDetectorTest, SlowObserverSuspectsNobody) {
   }
 }
 
+TEST_F(FailureDetectorTest, WriterHasTheRecoveryTimeAfterAnOutage) {
+  detector_ = FailureDetector({.silence = 200ms, .answer = 1min, .recovery = 3s});
+  EXPECT_FALSE(Observe(7));
+  EXPECT_FALSE(Observe(7, /*is_reachable=*/false, 90s));
+  const TimePoint outage_end_time = now_;
+  while (!Observe(7)) {
+    ASSERT_LT(now_, outage_end_time + 4s);
+  }
+  EXPECT_GT(now_, outage_end_time + 3s);
+}
+
 TEST(CongestionDetectorTest, TellsSlowFromBusyAndIgnoresOnePause) {
   for (const Duration work_duration : {25us, 250us}) {
     CongestionDetector detector(15ms);

@@ -1,4 +1,7 @@
 // Logs in zonal buckets (S50-S52).
+#include <gtest/gtest-spi.h>
+
+#include "attempt/reader.h"
 #include "attempt/register.h"
 #include "format/keys.h"
 #include "fsck/fsck.h"
@@ -84,19 +87,58 @@ TEST_F(ZonalTest, NodeStopsOnceABucketIgnoresConditions) {
   EXPECT_THAT(node.pool().guard->status().message(), HasSubstr("accepted the write"));
 }
 
-TEST_F(ZonalTest, PublishesWithoutAWriteOrAReadOfTheStandardBucket) {
+TEST_F(ZonalTest, PublishesWithoutAWriteToTheStandardBucket) {
   sim::SimNode& node = cluster_.StartNode("first");
   EXPECT_THAT(Publish(node, "table", "a"), IsCommitted());
-  cluster_.server().SetFaults({{.methods = {kPut, kGet}, .drop_reply = 1}});
+  cluster_.server().SetFaults({{.methods = {kPut}, .drop_reply = 1}});
   EXPECT_THAT(Publish(node, "table", "b", "zonal bytes"), IsCommitted());
   RunFor(100ms);
   for (size_t index = 0; index < kZonalBucketCount; ++index) {
     EXPECT_TRUE(HoldsText(index, "zonal bytes"));
   }
-  // S27: the writer must notice a replaced pool.
-  RunFor(4s);
+  // S27 and S77: the writer must notice a replaced pool, and the fence of a repair.
+  cluster_.server().SetFaults({{.methods = {kPut, kGet}, .drop_reply = 1}});
   EXPECT_EQ(Commit(node, {.mutations = {CreatePut(node, "table", "c")}, .timeout = 1s}).kind,
             OutcomeKind::kUnresolved);
+}
+
+TEST_F(ZonalTest, DisableMakesTheDelayedWriteOfAnEnableFail) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  ASSERT_TRUE(node.Run(DisableZonalLogs(node.pool(), GetDeadline())).ok());
+  cluster_.server().SetFaults({{.key_prefix = kZonalConfigKey,
+                                .methods = {kPut},
+                                .late_apply = 1,
+                                .late_apply_ms = 60'000}});
+  const TimePoint deadline = cluster_.runtime().GetTime() + 1s;
+  ASSERT_FALSE(
+      node.Run(EnableZonalLogs(node.pool(), sim::ZonalBuckets::GetNames(), deadline)).ok());
+  cluster_.server().SetFaults({});
+  ASSERT_TRUE(node.Run(DisableZonalLogs(node.pool(), GetDeadline())).ok());
+  RunFor(3min);
+  EXPECT_FALSE(ReadStatus(node).is_enabled);
+}
+
+TEST_F(ZonalTest, DelayedCreatesDoNotMakeAnEmptiedBucketCountAgain) {
+  std::map<std::string, Cord> first_bodies;
+  GetBucket(0).DropObjects();
+  GetBucket(0).SetObserver(
+      [&](const AppliedChange& change) { first_bodies.try_emplace(change.key, change.body); });
+  sim::SimNode& node = cluster_.StartNode("first");
+  ASSERT_TRUE(
+      node.Run(EnableZonalLogs(node.pool(), sim::ZonalBuckets::GetNames(), GetDeadline())).ok());
+  RunFor(20s);
+  EXPECT_THAT(Publish(node, "table", "a"), IsCommitted());
+  ASSERT_EQ(GetSetNumber(node), 2);
+  RunFor(100ms);
+  GetBucket(0).SetObserver([](const AppliedChange&) {});
+  GetBucket(0).DropObjects();
+  for (const auto& [key, body] : first_bodies) {
+    ASSERT_TRUE(GetBucket(0).objects().Overwrite(key, body).ok());
+  }
+  CutOff(1);
+  EXPECT_EQ(Commit(node, {.mutations = {CreatePut(node, "table", "b")}, .timeout = 5s}).kind,
+            OutcomeKind::kUnresolved);
+  EXPECT_GT(GetCounter("zonal.lost_buckets"), 0);
 }
 
 TEST_F(ZonalTest, TakeoverKeepsASegmentThatOnlyOneReachableBucketHolds) {
@@ -406,6 +448,27 @@ TEST_P(LostQuorumTest, RepairBesideTheLeaderKeepsItsLaterParts) {
   EXPECT_EQ(Check(node).problem_count, 0);
 }
 
+class UnreachableQuorumTest : public LostQuorumTest {};
+
+TEST_F(UnreachableQuorumTest, PausedLeaderCommitsNothingInAbandonedBuckets) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  EXPECT_THAT(Publish(node, "table", "a"), IsCommitted());
+  RunFor(100ms);
+  const LogId log = GetLog(node);
+  node.runtime().PauseMachine();
+  sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
+  CutOff(0);
+  CutOff(1);
+  ASSERT_TRUE(admin.Run(DisableZonalLogs(admin.pool(), GetDeadline())).ok());
+  ForgetTwoBuckets(admin);
+  ASSERT_TRUE(Repair(admin, /*discards_lost=*/true).ok());
+  cluster_.zonal_buckets().SetFaults({});
+  cluster_.server().SetFaults({{.key_prefix = GetHeadKey(log), .read_error = 1}});
+  node.runtime().Resume();
+  EXPECT_EQ(Commit(node, {.mutations = {CreatePut(node, "table", "b")}, .timeout = 1s}).kind,
+            OutcomeKind::kUnresolved);
+}
+
 INSTANTIATE_TEST_SUITE_P(Zonal, LostQuorumTest, testing::Bool());
 
 TEST_F(ZonalTest, NodeThatKnowsNoZonalSetTakesOverFromAStalledLeader) {
@@ -528,6 +591,15 @@ class RestoredZonalWriterTest : public ZonalTest {
     return Attempt::Create(GetKey(sequence), {ObjectKind::kSegment, std::move(metadata)},
                            node_.pool().CreateAttemptId());
   }
+  std::string GetDirectory() const { return EncodeHex(store_.config().sets(0).id()) + "/"; }
+  std::string GetStoredKey(uint64_t sequence) const { return GetDirectory() + GetKey(sequence); }
+  void FailSlotRequests(size_t bucket_index, uint64_t sequence, std::string client = "") {
+    GetBucket(bucket_index)
+        .SetFaults({{.key_prefix = GetStoredKey(sequence),
+                     .methods = {kPut, kGet},
+                     .client = std::move(client),
+                     .error_before_apply = 1}});
+  }
   WriteOutcome WriteAfterDeletion() {
     EXPECT_TRUE(node_.Run(store_.DeleteCopies({GetKey(0)}, GetDeadline())).ok());
     return node_.Run(second_life_.WriteSegment(CreateSegment(0, "b")));
@@ -575,6 +647,96 @@ TEST_F(RestoredZonalWriterTest, DoesNotReuseASlotOfASealedLog) {
   EXPECT_TRUE(
       node_.Run(EnsureObject(node_.pool(), GetKey(1), {ObjectKind::kSeal}, GetDeadline())).ok());
   EXPECT_EQ(WriteAfterDeletion(), WriteOutcome::kEnded);
+}
+
+// One write of the quorum precedes the deletion, and the other is in the bucket whose mirror stays.
+TEST_F(RestoredZonalWriterTest, DoesNotCombineCopiesFromBeforeAndAfterADeletion) {
+  CutOff(0, {kPut});
+  EXPECT_EQ(node_.Run(first_life_.WriteSegment(CreateSegment(1, "a"))), WriteOutcome::kChecked);
+  RunFor(2s);
+  GetBucket(0).SetFaults({});
+  FailSlotRequests(1, 1);
+  FailSlotRequests(2, 1);
+  TaskScope scope(node_.runtime());
+  const auto outcome = SpawnFuture(scope, second_life_.WriteSegment(CreateSegment(1, "b")));
+  RunFor(100ms);
+  CutOff(2);
+  EXPECT_TRUE(node_.Run(first_life_.MirrorCheckpoint(1, 0)));
+  CutOff(1);
+  ASSERT_TRUE(GetBucket(2).objects().Delete(GetStoredKey(1)).ok());
+  GetBucket(2).SetFaults({{.key_prefix = GetDirectory() + GetHeadKey(log_),
+                           .methods = {kPut},
+                           .error_before_apply = 1}});
+  EXPECT_EQ(node_.Run(outcome.Take()), WriteOutcome::kEnded);
+}
+
+// `node_` has sent requests for slot 1 when its machine is paused. It then reaches only the bucket
+// that has returned empty, and one that lacks the content of the slot.
+class PausedMachineTest : public RestoredZonalWriterTest {
+ protected:
+  void AcknowledgeSegmentInTwoBuckets() {
+    CutOff(2, {kPut});
+    EXPECT_EQ(node_.Run(first_life_.WriteSegment(CreateSegment(1, "a"))), WriteOutcome::kChecked);
+    RunFor(2s);
+  }
+
+  template <typename T>
+  Future<T> StartAndPause(Task<T> task) {
+    for (size_t index = 0; index < kZonalBucketCount; ++index) {
+      FailSlotRequests(index, 1, node_.address());
+    }
+    const Future<T> result = SpawnFuture(scope_, std::move(task));
+    RunFor(100ms);
+    node_.runtime().PauseMachine();
+    return result;
+  }
+
+  void EmptyBucketAndResume() {
+    RunFor(1min);
+    cluster_.zonal_buckets().SetFaults({});
+    GetBucket(0).DropObjects();
+    CutOff(1);
+    node_.runtime().Resume();
+    RunFor(10s);
+    GetBucket(1).SetFaults({});
+  }
+
+  TaskScope scope_{node_.runtime()};
+};
+
+TEST_F(PausedMachineTest, WriterDoesNotCountAnEmptiedBucket) {
+  sim::SimNode& sealer = cluster_.StartNode("sealer");
+  const auto outcome = StartAndPause(first_life_.WriteSegment(CreateSegment(1, "a")));
+  CutOff(2);
+  ASSERT_TRUE(
+      sealer.Run(EnsureObject(sealer.pool(), GetKey(1), {ObjectKind::kSeal}, GetDeadline())).ok());
+  RunFor(2s);
+  EmptyBucketAndResume();
+  EXPECT_EQ(node_.Run(outcome.Take()), WriteOutcome::kEnded);
+}
+
+TEST_F(PausedMachineTest, SealerDoesNotCountAnEmptiedBucket) {
+  AcknowledgeSegmentInTwoBuckets();
+  const auto outcome =
+      StartAndPause(CreateObject(node_.pool(), GetKey(1), {ObjectKind::kSeal}, GetDeadline()));
+  EmptyBucketAndResume();
+  EXPECT_TRUE(std::holds_alternative<Conflict>(node_.Run(outcome.Take())));
+}
+
+TEST_F(PausedMachineTest, ReaderDoesNotCountAnEmptiedBucket) {
+  AcknowledgeSegmentInTwoBuckets();
+  const auto object = StartAndPause(ReadMetadata(node_.pool(), GetKey(1), GetDeadline()));
+  EmptyBucketAndResume();
+  EXPECT_EQ(node_.Run(object.Take()).status().message(), "");
+}
+
+// Nothing shows that the first bucket has lost a copy, since it still has its identity.
+TEST_F(PausedMachineTest, KnownBugSegmentIsLostIfOneOfItsTwoCopiesIsDeleted) {
+  AcknowledgeSegmentInTwoBuckets();
+  GetBucket(2).SetFaults({});
+  ASSERT_TRUE(GetBucket(0).objects().Delete(GetStoredKey(1)).ok());
+  const bool is_found = node_.Run(ReadMetadata(node_.pool(), GetKey(1), GetDeadline())).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_found), "is_found");
 }
 
 }  // namespace

@@ -591,6 +591,7 @@ TEST_F(LostRecordsTest, DoesNotListTheCollectedNamespaceOfWholeTransactions) {
 
 // One leader logs such a transaction as one record, but each namespace has its own sections.
 TEST_F(LostRecordsTest, ListsTheOtherNamespaceOfARenameInALostDelta) {
+  GetConfig().tuning.leader.adoption_checkpoint_delay = 60min;  // The first round has snapshots.
   sim::SimNode& node = cluster.StartNode("node");
   for (const char* name : {"source", "target", "unrelated"}) {
     for (int index = 0; index < 30; ++index) {  // A delta is then cheaper than a snapshot.

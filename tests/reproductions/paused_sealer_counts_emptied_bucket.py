@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """B1, ZON1: a sealer never counts a zonal bucket that has returned empty (S51).
 
-A successor takes over from a leader that is cut off from its peers and from the standard bucket. Just
-before the fences of the mirrors arrive, the leader commits a part in two buckets, since its write to
-the third one fails. The successor is then paused like a virtual machine, whose clocks do not advance,
-and the first bucket loses its objects. With --control, the successor's clocks advance during the
-pause. Needs cc.
+A successor takes over from a leader that is cut off from its peers and from the standard bucket.
+Just before the fences of the mirrors arrive, the leader's delayed writes commit a part in two
+buckets, and its write to the third one fails. The successor is then paused like a virtual machine,
+whose clocks do not advance, and the first bucket loses its objects. With --control, the successor's
+clocks advance during the pause. Needs cc.
 """
 
 import threading
@@ -20,8 +20,8 @@ from _stores_helpers import FakeClock
 
 EMPTIED_BUCKET, INTACT_BUCKET, SKIPPED_BUCKET = ZONAL_BUCKETS
 CONTENT = b"of the leader"
-is_taking_over, has_fence, has_commit, has_seal_failed, is_resumed = (
-    threading.Event() for _ in range(5)
+has_segment, is_taking_over, has_fence, has_commit, has_seal_failed, is_resumed = (
+    threading.Event() for _ in range(6)
 )
 
 
@@ -29,6 +29,9 @@ class LeaderProxy(StoreProxy):
     def handle_exchange(self, method, target, headers, body):
         if CONTENT in body and get_bucket(target) == SKIPPED_BUCKET:
             return None
+        if CONTENT in body:
+            has_segment.set()
+            has_fence.wait(20)
         if is_taking_over.is_set() and get_bucket(target) == "deed":
             is_resumed.wait(60)
         return self.forward_request(method, target, headers, body)
@@ -67,10 +70,13 @@ with LogDeployment() as deployment, ThreadPoolExecutor() as executor:
     proxy.log_id = outcome["evidence"]["segment_key"].split("/")[1]
     time.sleep(0.3)
 
+    publish = executor.submit(publish_part, leader, "table", "name", CONTENT)
+    require_setup(has_segment.wait(5), "the leader has sent no segment")
+    time.sleep(0.3)  # The read of the head beside that segment is answered.
     is_taking_over.set()
     takeover = executor.submit(publish_part, successor, "table", "other", b"data")
     require_setup(has_fence.wait(8), "the successor has fenced no mirror")
-    status, outcome = publish_part(leader, "table", "name", CONTENT)
+    status, outcome = publish.result()
     has_commit.set()
     require_setup(status == 200, f"the publish on the leader got {status}: {outcome}")
     require_setup(has_seal_failed.wait(5), "the successor has sent no seal")

@@ -1,0 +1,29 @@
+# A paused leader counted a zonal bucket that had returned empty
+
+**Found by** the model-run tester `stores`.
+
+**Symptom.** A leader's machine was paused during a write, together with its monotonic clock. A successor sealed the slot in buckets A and B, and A then returned empty.
+The leader resumed, wrote its segment to A and C, and acknowledged a name that its successor had committed.
+
+**Cause.** The check of a bucket was sent beside the request, and counted for 1 s by the process's own clock (S51). The model had that limit as an abstraction, and the
+simulator's pauses let the clock advance.
+
+**Fix.** `ZonalBucket::RunWithIdentityCheck` sends the check after the reply, for writers, sealers and readers. The checks of the mirrors (S52) had the same limit, and now
+follow both proofs of a segment. Reading each bucket's mirror after its own write is not enough: one bucket may be written and checked before a deletion, and the other after it.
+Comparing `Date` headers was rejected, since that is still a limit on the age.
+
+Half of the simulator's pauses now stop the monotonic clock (`SimRuntime::PauseMachine`), and a bucket may return empty after 10 ms instead of 2 s.
+
+**Cost.** This includes the [read of the head](paused_leader_commits_to_abandoned_buckets.md), which takes longer than the checks. The figures are from `deed-load-sim SCENARIO`, seed 1.
+
+| Scenario | Publish p50 / p99 in ms, before | After | Per million parts, before | After |
+|---|---|---|---|---|
+| `zonal` | 19 / 34 | 34 / 61 | $1.37 | $1.53 |
+| `zonal_brownout` | 27 / 47 | 54 / 88 | $1.43 | $1.57 |
+| `zonal_outage` | 21 / 39 | 36 / 60 | $0.96 | $1.21 |
+| `zonal_loss` | 21 / 38 | 36 / 59 | $0.96 | $1.11 |
+
+A segment needs nine zonal GETs instead of three. The simulated CPU time per part in `zonal` rose from 1.8 to 2.2 ms.
+
+**Tests.** `PausedMachineTest` and `DoesNotCombineCopiesFromBeforeAndAfterADeletion` in `tests/node/zonal_test.cc`. The mutants are `identity_check_precedes_request` and
+`old_mirror_check_counts`, also in `model/zonal_slot.pml`.
