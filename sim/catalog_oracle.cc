@@ -29,7 +29,9 @@ void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) 
   runs_.ObserveChange(change);
   if (change.is_purge()) {
     for (const pb::Part& part : change.removed()) {
-      const auto node = model.dropped_parts.extract(part.name());
+      const auto node = change.is_former_purge()
+                            ? model.detached_parts.extract(part.SerializeAsString())
+                            : model.dropped_parts.extract(part.name());
       reporter_.Check(node && node.mapped().SerializeAsString() == part.SerializeAsString(),
                       "S37: a record purges {}/{}, which is not dropped", change.namespace_name(),
                       part.name());
@@ -54,7 +56,8 @@ void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) 
 
 void CatalogOracle::CheckUnloadedNamespace(const std::string& name, bool is_in_directory) {
   const NamespaceModel& model = shards_[name];
-  reporter_.Check(model.dropped_parts.empty() && (model.parts.empty() || is_in_directory),
+  reporter_.Check(model.dropped_parts.empty() && model.detached_parts.empty() &&
+                      (model.parts.empty() || is_in_directory),
                   "S36: {} is unloaded with dropped parts, or without an entry in the directory",
                   name);
   for (const auto& [part_name, part] : model.parts) {

@@ -120,12 +120,21 @@ class DropScenario {
     for (const char* name : kDropNamespaces) {
       RunRound({{{CreatePropertyChange(name)}}});
     }
+    for (const char* name : kDropNamespaces) {
+      RunRound({{CreatePuts(name, "k1/")}, {CreatePuts(name, "k2/")}});
+    }
+    SimNode& checker = cluster_.StartNode("checker", NodeMode::kTransient);
+    const Future<bool> has_checked = SpawnFuture(checker.tasks(), CheckPoolRepeatedly(checker));
     for (int round = 0; round < kDropRoundCount && reporter_.violations().empty(); ++round) {
       std::vector<ModelCall> calls(random_.DrawOneOf({1, 2, 2}));
       for (ModelCall& call : calls) {
         call.mutations = DrawMutations();
       }
       RunRound(std::move(calls));
+      if (random_.DrawBool(0.1) && !undoable_calls_.empty()) {  // Its purge may still run.
+        CheckUndo(undoable_calls_.back());
+        undoable_calls_.pop_back();
+      }
       CheckShadows();
       if (random_.DrawBool(0.1)) {
         SimNode*& node = random_.DrawElement(nodes_);
@@ -135,8 +144,11 @@ class DropScenario {
       }
       cluster_.scheduler().RunFor(random_.DrawBool(0.3) ? random_.DrawDuration(10ms, 3s) : 0s);
     }
-    if (reporter_.violations().empty()) {
-      CheckFinalState();
+    is_stopping_ = true;
+    if (reporter_.violations().empty() &&
+        reporter_.Check(checker.Run(has_checked.Wait(checker.runtime().GetTime() + 10min)),
+                        "fsck does not end")) {
+      CheckFinalState(checker);
     }
     return {.violations = reporter_.violations(), .counters = cluster_.GetCounters()};
   }
@@ -156,25 +168,36 @@ class DropScenario {
                          .overwrite = true};
   }
 
+  std::vector<Mutation> CreatePuts(const std::string& name, const std::string& prefix) {
+    std::vector<Mutation> puts;
+    for (size_t count = random_.DrawInteger(1, max_put_count_); puts.size() < count;) {
+      puts.emplace_back(Put{.namespace_name = name,
+                            .name = fmt::format("{}{}", prefix, puts.size()),
+                            .overwrite = true,
+                            .attributes = {{kWriteAttribute, std::to_string(++write_count_)}}});
+    }
+    return puts;
+  }
+
+  std::string DrawUsedPrefix(const WritesByName& parts) {
+    const auto offset = static_cast<ptrdiff_t>(random_.DrawInteger(0, parts.size() - 1));
+    return std::next(parts.begin(), offset)->first.substr(0, 3);
+  }
+
   std::vector<Mutation> DrawMutations() {
     const size_t index = random_.DrawInteger(0, 2);
     const std::string name = kDropNamespaces.at(index);
     const std::string other_name = kDropNamespaces.at((index + random_.DrawInteger(1, 2)) % 3);
-    const std::string prefix = fmt::format("k{}/", random_.DrawInteger(1, 3));
     const bool is_permanent = random_.DrawBool(0.3);
     const uint64_t percent = random_.DrawInteger(0, 99);
+    const std::string prefix = percent < 40 || pool_[name].parts.empty()
+                                   ? fmt::format("k{}/", random_.DrawInteger(1, 3))
+                                   : DrawUsedPrefix(pool_[name].parts);
     if (pool_[name].is_deleted && percent < 80) {
       return {percent < 40 ? CreatePropertyChange(name) : RenameNamespace{other_name, name}};
     }
     if (percent < 40 || (pool_[name].parts.empty() && percent < 60)) {
-      std::vector<Mutation> puts;
-      for (size_t count = random_.DrawInteger(1, max_put_count_); puts.size() < count;) {
-        puts.emplace_back(Put{.namespace_name = name,
-                              .name = fmt::format("{}{}", prefix, puts.size()),
-                              .overwrite = true,
-                              .attributes = {{kWriteAttribute, std::to_string(++write_count_)}}});
-      }
-      return puts;
+      return CreatePuts(name, prefix);
     }
     if (percent < 65) {
       std::vector<Mutation> mutations{Drop{name, percent < 60 ? prefix : "", is_permanent}};
@@ -350,7 +373,31 @@ class DropScenario {
     }
   }
 
-  void CheckFinalState() {
+  Task<Status> CheckPoolOnce(SimNode& checker, FsckOptions options) {
+    const Result<FsckReport> report =
+        co_await CheckPool(checker.pool(), 1, std::move(options), 30s);
+    for (size_t index = 0; report.ok() && index < report->problems.size(); ++index) {
+      const FsckProblem& problem = report->problems[index];
+      reporter_.Check(false, "S155: fsck reports {} in an intact pool: {}",
+                      GetProblemName(problem.kind), problem.message);
+    }
+    reporter_.Check(report.ok() || IsTransient(report.code()), "fsck has failed: {}",
+                    report.status().message());
+    co_return report.status();
+  }
+
+  Task<bool> CheckPoolRepeatedly(SimNode& checker) {
+    while (!is_stopping_) {
+      std::ignore = co_await CheckPoolOnce(checker, {.rebuild_index = random_.DrawBool(0.2)});
+      co_await Sleep(checker.runtime(), random_.DrawDuration(10ms, 3s));
+    }
+    co_return true;
+  }
+
+  void CheckFinalState(SimNode& checker) {
+    for (const char* name : kDropNamespaces) {  // Only a leader purges.
+      RunRound({{{Drop{name, "none"}}}});
+    }
     cluster_.scheduler().RunFor(40s);  // The purges end, and the idle tables are joined.
     reporter_.Check(ReadPool() == pool_, "promise 1: the parts of an idle table have changed");
     for (const auto& [name, table] : pool_) {
@@ -359,24 +406,18 @@ class DropScenario {
     for (const ModelCall& call : undoable_calls_) {
       CheckUndo(call);
     }
-    SimNode& checker = cluster_.StartNode("checker", NodeMode::kTransient);
-    const auto check_pool = [&] { return checker.Run(CheckPool(checker.pool(), 1, {}, 30s)); };
-    Result<FsckReport> report = check_pool();
-    for (int count = 0; count < 2 && IsTransient(report.code()); ++count) {  // It has met a join.
-      report = check_pool();
+    Status status = checker.Run(CheckPoolOnce(checker, {}));
+    for (int count = 0; count < 2 && IsTransient(status.code()); ++count) {  // It has met a join.
+      status = checker.Run(CheckPoolOnce(checker, {}));
     }
-    if (reporter_.Check(report.ok(), "fsck has failed: {}", report.status().message())) {
-      for (const FsckProblem& problem : report->problems) {
-        reporter_.Check(false, "fsck reports {} in an intact pool: {}",
-                        GetProblemName(problem.kind), problem.message);
-      }
-    }
+    reporter_.Check(status.ok(), "the final fsck has failed: {}", status.message());
   }
 
   RandomSource random_;
   const std::string delimiter_ = random_.DrawBool(0.5) ? "/" : "";
   const size_t max_put_count_ = random_.DrawOneOf<size_t>({10, 40, 80});
   size_t write_count_ = 0;
+  bool is_stopping_ = false;
   Cluster cluster_;
   Reporter reporter_;
   std::vector<SimNode*> nodes_;

@@ -160,10 +160,11 @@ std::string FindGarbage(Context& context, const std::set<std::string>& old_keys,
     }
   }
   for (const std::string& name : context.settings.workload.namespace_names) {
-    if (!context.catalog.GetNamespace(name).dropped_parts.empty()) {
-      return "the dropped parts of " + name;
-    }
     for (const std::string& shard_name : context.catalog.ListShards(name)) {
+      if (const NamespaceModel& shard = context.catalog.GetShard(shard_name);
+          !shard.dropped_parts.empty() || !shard.detached_parts.empty()) {
+        return "the dropped parts of " + name;
+      }
       if (HasViewParts(context.catalog.GetShard(shard_name))) {
         return "the views or the retained parts of " + name;
       }

@@ -38,8 +38,10 @@ struct NamespaceModel {
   std::map<std::string, int64_t> part_end_times_ns;
   std::map<std::string, int64_t> receipt_run_end_times_ns;
   std::map<std::string, pb::Part> dropped_parts;  // Not yet purged.
-  std::set<std::string> moved_versions;           // Those that have left the shard in a run.
-  std::vector<RunMove> run_moves;                 // The changes with which they have left.
+  // Those that a split or a join has left in the former runs, by their serialized form.
+  std::map<std::string, pb::Part> detached_parts;
+  std::set<std::string> moved_versions;  // Those that have left the shard in a run.
+  std::vector<RunMove> run_moves;        // The changes with which they have left.
 
   // Only for a namespace. By version: the wall clock of the leader that appended its removal, and
   // of those that moved it to another shard.

@@ -14,7 +14,9 @@ void RunOracle::ObserveChange(const pb::Change& change) {
     MoveStoredParts(change, std::move(inherited.mapped()));
   }
   for (const pb::Part& part : change.removed()) {
-    stored_names_[change.namespace_name()].erase(part.name());
+    if (!change.is_former_purge()) {
+      stored_names_[change.namespace_name()].erase(part.name());
+    }
   }
   for (const pb::Part& part : change.added()) {
     if (part.name().starts_with(kDecisionPrefix)) {
@@ -93,9 +95,7 @@ void RunOracle::ObserveDecision(const pb::Part& part) {
       }
     }
     for (const std::string& name : stored_names_[shard_name]) {
-      if (!IsInternalName(name) &&
-          reporter_.Check(parts.contains(name), "S116: a split or a join moves the dropped part {}",
-                          name)) {
+      if (!IsInternalName(name) && parts.contains(name)) {  // Otherwise it is dropped.
         const uint32_t owner =
             GetShardOfName(intent.map(), GetCurrentGeneration(intent.map()), name);
         inherited_parts_[{try_id, GetShardName(GetNamespaceOfShard(shard_name), owner)}].push_back(
@@ -108,7 +108,7 @@ void RunOracle::ObserveDecision(const pb::Part& part) {
 void RunOracle::MoveStoredParts(const pb::Change& change, std::vector<pb::Part> inherited) {
   NamespaceModel& shard = shards_[change.namespace_name()];
   std::set<std::string>& stored_names = stored_names_[change.namespace_name()];
-  const size_t part_count = shard.parts.size();
+  const size_t part_count = shard.parts.size() + shard.dropped_parts.size();
   std::erase_if(stored_names, [&](const std::string& name) {
     if (IsInternalName(name)) {
       return false;
@@ -117,8 +117,14 @@ void RunOracle::MoveStoredParts(const pb::Change& change, std::vector<pb::Part> 
       shard.part_end_times_ns[node.mapped().SerializeAsString()] = reporter_.TakeTimestamp();
       shard.moved_versions.insert(FormatVersion(node.mapped().version()));
     }
+    if (const auto node = shard.dropped_parts.extract(name)) {
+      shard.detached_parts.emplace(node.mapped().SerializeAsString(), node.mapped());
+    }
     return true;
   });
+  reporter_.Check(shard.dropped_parts.empty(),
+                  "S116: a split or a join leaves resident dropped parts in {}",
+                  FormatShardName(change.namespace_name()));
   if (shard.parts.size() < part_count) {
     shard.run_moves.push_back({reporter_.TakeTimestamp(), change.time_ms()});
   }

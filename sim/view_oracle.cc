@@ -36,6 +36,9 @@ std::set<std::string> GetReferencedVersions(const NamespaceModel& shard) {
       }
     }
   }
+  for (const pb::Part& part : std::views::values(shard.detached_parts)) {
+    versions.insert(FormatVersion(part.version()));
+  }
   return versions;
 }
 

@@ -49,6 +49,12 @@ bool DecodeCatalogValue(const pb::CatalogRun& run, std::string_view value, pb::P
       buffer.name() != entry.name || std::ranges::any_of(buffer.content().spans(), is_oversized)) {
     return false;
   }
+  if (std::ranges::any_of(run.inheritance().excluded_drops(), [&](const pb::DropList::Drop& drop) {
+        return entry.name.starts_with(drop.prefix()) &&
+               Shadow::Describe(buffer).bound_index < drop.position();
+      })) {
+    return true;
+  }
   if (run.has_inheritance()) {  // No earlier position of this shard shows the part (S15).
     buffer.mutable_version()->set_bound_index(run.inheritance().bound_index());
   }
@@ -122,6 +128,9 @@ void CatalogRunBuilder::AddToTotals(const SerializedPart& part) {
   const PartFields fields = part.GetFields();
   if (run_.part_count() == 0 || fields.operation_id < run_.min_operation_id()) {
     run_.set_min_operation_id(std::string(fields.operation_id));
+  }
+  if (run_.part_count() == 0 || fields.index < run_.min_version_index()) {
+    run_.set_min_version_index(fields.index);
   }
   if (fields.operation_id > run_.max_operation_id()) {
     run_.set_max_operation_id(std::string(fields.operation_id));

@@ -49,6 +49,10 @@ class Draft {
     last_index_ = std::max<uint64_t>(last_index_, 1);
   }
 
+  // S151: the parts that are bound from now on get versions above `sequence`, which a copy keeps.
+  void KeepSequence(uint64_t sequence) {
+    last_index_ = std::max(last_index_, view_.has_provisional_indexes ? 0 : sequence);
+  }
   // Binds `fields.name` to a part with these fields and the next version, which it returns.
   pb::Version Bind(PartFields fields);
   void Remove(std::string_view name);

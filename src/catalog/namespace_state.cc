@@ -11,6 +11,18 @@
 #include "catalog/version.h"
 
 namespace deed {
+namespace {
+
+void AddRemoval(std::string_view name, const pb::Version& version, Removals& removals) {
+  // A change lists its parts in name order.
+  if (removals.version_indexes.empty()) {
+    removals.first_name = name;
+  }
+  removals.last_name = name;
+  removals.version_indexes.push_back(version.index());
+}
+
+}  // namespace
 
 DecodedPiece::DecodedPiece(pb::SnapshotPiece piece) : other_fields(std::move(piece)) {
   google::protobuf::RepeatedPtrField<pb::Part> messages;
@@ -24,8 +36,11 @@ Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot,
                              std::vector<std::string>* unbound_names) {
   Removals removals;
   for (const pb::Part& part : change.removed()) {
-    DEED_RETURN_IF_ERROR(
-        RemovePart(part.name(), part.version(), Shadow::Describe(part), removals, unbound_names));
+    AddRemoval(part.name(), part.version(), removals);
+    if (!change.is_former_purge()) {
+      DEED_RETURN_IF_ERROR(
+          RemovePart(part.name(), part.version(), Shadow::Describe(part), unbound_names));
+    }
   }
   ExtendHistory(removals, change, slot);
   for (const pb::Part& part : change.added()) {
@@ -37,8 +52,11 @@ Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot,
 Status NamespaceState::Apply(const Change& change, const pb::Slot& slot) {
   Removals removals;
   for (const PartPointer& part : change.removed) {
-    DEED_RETURN_IF_ERROR(
-        RemovePart(part->name(), part->version(), Shadow::Describe(*part), removals, nullptr));
+    AddRemoval(part->name(), part->version(), removals);
+    if (!change.header.is_former_purge()) {
+      DEED_RETURN_IF_ERROR(
+          RemovePart(part->name(), part->version(), Shadow::Describe(*part), nullptr));
+    }
   }
   ExtendHistory(removals, change.header, slot);
   for (const PartPointer& part : change.added) {
@@ -194,8 +212,7 @@ void NamespaceState::SetHorizon(const pb::Horizon& horizon) {
 }
 
 Status NamespaceState::RemovePart(std::string_view name, const pb::Version& version,
-                                  const Shadow& shadow, Removals& removals,
-                                  std::vector<std::string>* unbound_names) {
+                                  const Shadow& shadow, std::vector<std::string>* unbound_names) {
   const PartPointer part = UnbindPart(name);
   if (part == nullptr && unbound_names != nullptr) {
     unbound_names->emplace_back(name);
@@ -205,12 +222,6 @@ Status NamespaceState::RemovePart(std::string_view name, const pb::Version& vers
                      "corrupt record: it removes version {} of part {}, which is not bound",
                      FormatVersion(version), QuoteText(name));
   }
-  // A change lists its parts in name order.
-  if (removals.version_indexes.empty()) {
-    removals.first_name = name;
-  }
-  removals.last_name = name;
-  removals.version_indexes.push_back(version.index());
   return {};
 }
 

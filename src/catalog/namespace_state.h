@@ -134,7 +134,7 @@ class NamespaceState {
   PartPointer UnbindPart(std::string_view name);
   void SetHorizon(const pb::Horizon& horizon);
   Status RemovePart(std::string_view name, const pb::Version& version, const Shadow& shadow,
-                    Removals& removals, std::vector<std::string>* unbound_names);
+                    std::vector<std::string>* unbound_names);
   void ExtendHistory(Removals& removals, const pb::Change& header, const pb::Slot& slot);
   Status ApplyHeader(const pb::Change& header, const pb::Slot& slot);
 

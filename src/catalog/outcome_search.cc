@@ -39,6 +39,17 @@ class Targets {
   std::set<std::pair<std::string_view, std::string_view>> targets_;  // Names and manifest ids.
 };
 
+// S14: a transfer moves parts with the ids of operations in another namespace.
+uint64_t GetMaxTransferredIndex(const NamespaceState& state) {
+  pb::Properties properties;
+  if (const PartPointer part = state.FindPart(kPropertiesPartName)) {
+    ParseControlPart(*part, properties);
+  }
+  // Release 0.5.0 has recorded its transfers only in the shards that took part.
+  return properties.max_transferred_index() > 0 ? properties.max_transferred_index()
+                                                : state.timeline().message().transfer_index();
+}
+
 pb::Reply MakeReceiptReply(pb::Receipt receipt) {
   pb::Reply reply = MakeReply(pb::Reply::OK);
   *reply.mutable_receipt() = std::move(receipt);
@@ -71,11 +82,12 @@ std::optional<pb::Receipt> FindLiveParts(const NamespaceState& state,
                                          const pb::Operation& operation, std::string_view id,
                                          BlockSet& blocks) {
   const Targets targets(operation);
+  const uint64_t max_transferred_index = GetMaxTransferredIndex(state);
   pb::Receipt receipt;
   receipt.set_operation_id(std::string(id));
   for (const PartPointer& part :
        state.FindPartsOfOperation(id, kMaxMutationsPerTransaction, blocks)) {
-    if (targets.Contains(part->GetFields())) {
+    if (part->version().index() > max_transferred_index && targets.Contains(part->GetFields())) {
       pb::Receipt::BoundName& bound = *receipt.add_bound_names();
       bound.set_name(std::string(part->name()));
       *bound.mutable_version() = part->version();

@@ -8,6 +8,7 @@
 #include "base/names.h"
 #include "catalog/internal_parts.h"
 #include "catalog/stored_cursor.h"
+#include "catalog/version.h"
 #include "deed/limits.h"
 
 namespace deed {
@@ -81,6 +82,18 @@ Status PartTable::Insert(PartPointer part) {
                      QuoteText(name));
   }
   CountResidentPart(inserted, 1);
+  return name.starts_with(kFormerRunsPrefix) ? AddFormerTable(inserted) : Status();
+}
+
+Status PartTable::AddFormerTable(const SerializedPart& control_part) {
+  DEED_RETURN_IF_ERROR(ValidateControlPart(control_part));
+  pb::FormerRuns former;
+  ParseControlPart(control_part, former);
+  if (!former.run_set().drop_list().drops().empty()) {
+    auto table = std::make_shared<PartTable>();
+    DEED_RETURN_IF_ERROR(table->LoadRunSet(former.run_set()));
+    GetUnsharedMap(former_tables_)[std::string(control_part.name())] = std::move(table);
+  }
   return {};
 }
 
@@ -92,6 +105,9 @@ PartPointer PartTable::Extract(std::string_view name) {
   }
   PartPointer part = std::move(entry->second);
   parts.erase(entry);
+  if (former_tables_ != nullptr && part->name().starts_with(kFormerRunsPrefix)) {
+    GetUnsharedMap(former_tables_).erase(std::string(part->name()));
+  }
   DEED_CHECK(serialized_bytes_ >= part->bytes().size());
   CountResidentPart(*part, -1);
   DEED_CHECK(!map().empty() || !dropped_map().empty() || serialized_bytes_ == 0);
@@ -118,6 +134,11 @@ Status PartTable::LoadRuns(const CatalogRunMessages& runs,
     }
   }
   return {};
+}
+
+Status PartTable::LoadRunSet(const pb::RunSet& runs) {
+  SetDropList(runs.drop_list(), /*max_index=*/0);
+  return LoadRuns(runs.runs(), runs.shadows());
 }
 
 Status PartTable::ApplyEdit(const pb::CatalogEdit& edit,
@@ -292,9 +313,36 @@ uint64_t PartTable::FindDropPosition(const SerializedPart& part) const {
   return drop == nullptr ? 0 : drop->position();
 }
 
+const PartTable* PartTable::FindFormerTable(const pb::DropList::Drop& drop) const {
+  if (drop.former_position() == 0 || former_tables_ == nullptr) {
+    return nullptr;
+  }
+  const auto entry =
+      former_tables_->find(GetTryPartName(kFormerRunsPrefix, drop.former_position()));
+  return entry == former_tables_->end() ? nullptr : entry->second.get();
+}
+
+PartPointer PartTable::FindDetached(std::string_view name, std::string_view version,
+                                    BlockSet& blocks) const {
+  for (const pb::DropList::Drop& drop : drop_list().drops()) {
+    const PartTable* former = FindFormerTable(drop);
+    if (former == nullptr || !name.starts_with(drop.prefix()) || name < drop.next_name()) {
+      continue;
+    }
+    if (PartPointer part = former->FindBoundOrDropped(name, blocks);
+        part != nullptr && former->FindDropPosition(*part) == drop.position() &&
+        FormatVersion(part->version()) == version) {
+      return part;
+    }
+  }
+  return nullptr;
+}
+
 bool PartTable::IsRunDropped(const pb::CatalogRun& run, std::string_view prefix) const {
   return std::ranges::any_of(drop_list().drops(), [&](const pb::DropList::Drop& drop) {
-    return run.max_bound_index() < drop.position() && !HasRetainedNames(run) &&
+    // An inherited shadow keeps the index of its source, which may be below a detached drop.
+    return drop.former_position() == 0 && run.max_bound_index() < drop.position() &&
+           !HasRetainedNames(run) &&
            (prefix.starts_with(drop.prefix()) || (run.first_name().starts_with(drop.prefix()) &&
                                                   run.last_name().starts_with(drop.prefix())));
   });

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <memory>
 #include <string_view>
 
@@ -13,6 +14,7 @@
 #include "catalog/name_key.h"
 #include "format/records.pb.h"
 #include "format/serialized_part.h"
+#include "format/shards.pb.h"
 
 namespace deed {
 
@@ -29,6 +31,9 @@ struct PartUsage {
 //
 // Recent parts are *resident*, and the others are *stored* in runs. A resident part hides a stored
 // one with its name, and so does the *shadow* that the removal of a stored part leaves.
+//
+// A split, a join or a transfer *detaches* the pending drops. Their remaining parts are then in the
+// table of the former runs instead, since the shard may inherit other parts with their names.
 //
 // A copy takes constant time and never sees a later change to the original, so a worker thread may
 // read it. A change while a copy exists takes linear time.
@@ -67,6 +72,8 @@ class PartTable {
   // Adds the runs and the shadows of a snapshot. Both fail with kCorrupt for malformed input.
   Status LoadRuns(const CatalogRunMessages& runs,
                   const google::protobuf::RepeatedPtrField<pb::Shadow>& shadows);
+  // The same for a table that has nothing else. It also gets the drops of `runs`.
+  Status LoadRunSet(const pb::RunSet& runs);
   // Calls `on_evict` for each part that stops being resident.
   Status ApplyEdit(const pb::CatalogEdit& edit,
                    absl::FunctionRef<void(const SerializedPart&)> on_evict);
@@ -83,6 +90,12 @@ class PartTable {
   // Return the drop that covers `part` or null, and its position or 0.
   const pb::DropList::Drop* FindDrop(const SerializedPart& part) const;
   uint64_t FindDropPosition(const SerializedPart& part) const;
+
+  // Returns the table with the parts of a detached `drop`. Returns null for another drop, and if a
+  // repair has removed those runs.
+  const PartTable* FindFormerTable(const pb::DropList::Drop& drop) const;
+  // Returns the unpurged part of a detached drop with that name and version, or null.
+  PartPointer FindDetached(std::string_view name, std::string_view version, BlockSet& blocks) const;
 
   // Returns true if a drop covers the parts with `prefix` that `run` has or shadows.
   bool IsRunDropped(const pb::CatalogRun& run, std::string_view prefix) const;
@@ -142,7 +155,10 @@ class PartTable {
   void EvictParts(const pb::CatalogEdit& edit, Map& parts,
                   absl::FunctionRef<void(const SerializedPart&)> on_evict);
 
+  Status AddFormerTable(const SerializedPart& control_part);
   void DropParts(const pb::DropList::Drop& drop, bool are_all_older);
+
+  using FormerTableMap = std::map<std::string, std::shared_ptr<const PartTable>, std::less<>>;
 
   std::shared_ptr<Map> map_ = std::make_shared<Map>();
   std::shared_ptr<Map> dropped_map_;               // Null before the first drop.
@@ -154,6 +170,8 @@ class PartTable {
   CatalogRunList runs_;
   std::shared_ptr<ShadowMap> shadows_;  // Null before the first.
   Totals stored_;                       // Of the runs, less all shadows.
+  // Of the former runs that have drops, by the name of their control part. Null before the first.
+  std::shared_ptr<FormerTableMap> former_tables_;
 };
 
 }  // namespace deed

@@ -431,6 +431,10 @@ class Planner {
   MaybeRefusal CopyParts(const std::vector<PartPointer>& parts, Draft& target,
                          const pb::Mutation* local_snapshot = nullptr) {
     work_.SpendOnParts(parts.size());
+    // S153: the versions stay close together, since a transfer may add their range to the indexes.
+    for (const PartPointer& part : parts) {
+      target.KeepSequence(part->GetFields().GetSequence());
+    }
     for (auto part = parts.begin(); part != parts.end() && !work_.IsExceeded(); ++part) {
       if (MaybeRefusal refusal = has_snapshot_ ? snapshot_budget_.Spend(**part) : std::nullopt) {
         return refusal;

@@ -16,18 +16,19 @@ void PositionCursor::Input::Advance() {
 
 PositionCursor::PositionCursor(const PartTable& table, std::span<const PartTable> former_tables,
                                const Options& options, BlockSet& blocks)
-    : table_(table), index_(options.index), max_time_ms_(options.max_time_ms), blocks_(blocks) {
+    : index_(options.index), max_time_ms_(options.max_time_ms), blocks_(blocks) {
   PartScanOptions scan{.prefix = options.prefix, .needs_contents = false};
-  scan.includes_dropped =
-      std::ranges::any_of(table.drop_list().drops(),
-                          [this](const pb::DropList::Drop& drop) { return IsLaterDrop(drop); });
-  inputs_.push_back({PartCursor(table, scan, blocks)});
-  for (const PartTable& former : former_tables) {
-    inputs_.push_back({PartCursor(former, scan, blocks)});
-  }
+  const auto add_input = [&](const PartTable& input) {
+    scan.includes_dropped =
+        std::ranges::any_of(input.drop_list().drops(),
+                            [this](const pb::DropList::Drop& drop) { return IsLaterDrop(drop); });
+    inputs_.push_back({input, PartCursor(input, scan, blocks)});
+  };
+  add_input(table);
+  std::ranges::for_each(former_tables, add_input);
   if (options.includes_retained) {
     scan.prefix.insert(0, kRetainedPrefix);
-    inputs_.push_back({PartCursor(table, scan, blocks), /*is_retained=*/true});
+    inputs_.push_back({table, PartCursor(table, scan, blocks), /*is_retained=*/true});
   }
 }
 
@@ -48,8 +49,7 @@ bool PositionCursor::IsRemovedLater(const Input& input) const {
   if (input.is_retained) {
     return index_ < RetainedName::Parse(input.cursor.GetName()).removal_position;
   }
-  const pb::DropList::Drop* drop =
-      &input == inputs_.data() ? table_.FindDrop(*input.cursor.part()) : nullptr;
+  const pb::DropList::Drop* drop = input.table.FindDrop(*input.cursor.part());
   return drop == nullptr || IsLaterDrop(*drop);
 }
 

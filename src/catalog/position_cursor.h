@@ -40,6 +40,7 @@ class PositionCursor {
   struct Input {
     void Advance();
 
+    const PartTable& table;
     PartCursor cursor;
     bool is_retained = false;
     std::optional<std::string_view> name = {};  // The original name of its entry; unset at the end.
@@ -50,7 +51,6 @@ class PositionCursor {
   }
   bool IsRemovedLater(const Input& input) const;
 
-  const PartTable& table_;
   const uint64_t index_;
   const uint64_t max_time_ms_;
   const BlockSet& blocks_;

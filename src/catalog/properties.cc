@@ -12,10 +12,12 @@ bool HasProperties(const pb::Properties& stored) {
   return stored.has_version() && !stored.is_deleted();
 }
 
-// All shards need the same version, and no two operations of a namespace have one id (S48).
-pb::Version CreatePropertyVersion(const pb::Operation& operation, int mutation_index) {
-  const Sha256Digest digest =
-      ComputeSha256(fmt::format("{}{}", operation.operation_id(), operation.mutation_digest()));
+// All shards need the same version, and no two operations of a namespace have one id (S48). The two
+// namespaces of a transfer get different versions.
+pb::Version CreatePropertyVersion(const pb::Operation& operation, int mutation_index,
+                                  std::string_view namespace_name) {
+  const Sha256Digest digest = ComputeSha256(fmt::format(
+      "{}{}/{}", operation.operation_id(), operation.mutation_digest(), namespace_name));
   pb::Version version;
   version.set_term(mutation_index);
   version.set_index(ParseBigEndian(ViewBytes(digest).substr(0, 8)));
@@ -64,6 +66,7 @@ MaybeRefusal SetNextProperties(const std::string& namespace_name, pb::Properties
   *next.mutable_version() = std::move(version);
   next.set_change_count(draft.properties().change_count() + 1);
   next.set_base_index(draft.properties().base_index());
+  next.set_max_transferred_index(draft.properties().max_transferred_index());
   draft.SetProperties(std::move(next));
   return std::nullopt;
 }
@@ -111,6 +114,7 @@ pb::Properties SummarizeProperties(const pb::Properties& stored) {
   summary.set_is_deleted(stored.is_deleted());
   summary.set_change_count(stored.change_count());
   summary.set_base_index(stored.base_index());
+  summary.set_max_transferred_index(stored.max_transferred_index());
   return summary;
 }
 
@@ -129,9 +133,9 @@ MaybeRefusal ApplyToProperties(const pb::Operation& operation, int mutation_inde
     return refusal;
   }
   const bool is_deletion = mutation.type() == pb::Mutation::DELETE_NAMESPACE;
-  return SetNextProperties(mutation.source_namespace(),
-                           is_deletion ? CreateDeletion(draft) : mutation.properties(),
-                           CreatePropertyVersion(operation, mutation_index), draft);
+  return SetNextProperties(
+      mutation.source_namespace(), is_deletion ? CreateDeletion(draft) : mutation.properties(),
+      CreatePropertyVersion(operation, mutation_index, mutation.source_namespace()), draft);
 }
 
 MaybeRefusal ApplyTransfer(const pb::Operation& operation, int mutation_index, Draft& source,
@@ -151,12 +155,14 @@ MaybeRefusal ApplyTransfer(const pb::Operation& operation, int mutation_index, D
   }
   source.ExchangeParts(target);
   pb::Properties next_of_source = is_exchange ? target.properties() : CreateDeletion(source);
-  const pb::Version version = CreatePropertyVersion(operation, mutation_index);
-  if (MaybeRefusal refusal =
-          SetNextProperties(mutation.target_namespace(), source.properties(), version, target)) {
+  const auto set_next = [&](const std::string& name, pb::Properties next, Draft& draft) {
+    return SetNextProperties(name, std::move(next),
+                             CreatePropertyVersion(operation, mutation_index, name), draft);
+  };
+  if (MaybeRefusal refusal = set_next(mutation.target_namespace(), source.properties(), target)) {
     return refusal;
   }
-  return SetNextProperties(mutation.source_namespace(), std::move(next_of_source), version, source);
+  return set_next(mutation.source_namespace(), std::move(next_of_source), source);
 }
 
 Refusal RefuseAbsentNamespace(const std::string& namespace_name) {

@@ -1,5 +1,7 @@
 #include "catalog/purge_plan.h"
 
+#include <algorithm>
+
 #include "catalog/part_cursor.h"
 
 namespace deed {
@@ -11,6 +13,33 @@ constexpr size_t kMaxImmediateDropBytes = size_t{256} << 10;
 constexpr int kMaxPendingDropCount = 256;
 // Visiting them takes a few milliseconds.
 constexpr size_t kMaxNamesPerPurgeStep = 4096;
+
+struct PurgeLimits {
+  int max_part_count = 0;
+  size_t max_bytes = 0;
+};
+
+// Lets `change` remove the next parts of `drop` in `table`. Returns true if there are no others.
+bool CollectDroppedParts(const PartTable& table, const pb::DropList::Drop& drop, PurgeLimits limits,
+                         BlockSet& blocks, PurgeProgress& progress, Change& change) {
+  MarkAsPurge(drop, change.header);
+  PartCursor cursor(table, {.prefix = drop.prefix(), .includes_dropped = true}, blocks);
+  cursor.SeekTo(progress.next_name);
+  size_t part_bytes = 0;
+  for (size_t name_count = 0; cursor.Advance(); ++name_count) {
+    if (name_count == kMaxNamesPerPurgeStep ||
+        std::ssize(change.removed) >= limits.max_part_count || part_bytes >= limits.max_bytes) {
+      return false;
+    }
+    progress.next_name = std::string(cursor.GetName()) + '\0';
+    if (const PartPointer& part = cursor.part();
+        part != nullptr && table.FindDropPosition(*part) == drop.position()) {
+      change.removed.push_back(part);
+      part_bytes += part->bytes().size();
+    }
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -45,37 +74,45 @@ void MarkAsPurge(const pb::DropList::Drop& drop, pb::Change& header) {
   header.set_transaction_time_ms(drop.time_ms());
 }
 
-PurgeProgress PlanPurge(const PartTable& table, PurgeProgress progress, int max_part_count,
-                        size_t max_bytes, BlockSet& blocks, Change& change) {
+bool HasDropBeforeMove(const NamespaceState& state) {
+  return std::ranges::any_of(state.part_table().drop_list().drops(), [&](const auto& drop) {
+    return drop.former_position() == 0 && drop.position() < state.timeline().message().move_index();
+  });
+}
+
+bool HasDetachedDrop(const PartTable& table, uint64_t position) {
+  return std::ranges::count(table.drop_list().drops(), position,
+                            &pb::DropList::Drop::former_position) > 0;
+}
+
+PurgeStepPlan PlanPurge(const PartTable& table, PurgeProgress progress, int max_part_count,
+                        size_t max_bytes, BlockSet& blocks, const pb::Change& header) {
   DEED_CHECK(table.has_drops());
   const pb::DropList::Drop& oldest = table.drop_list().drops(0);
   if (progress.drop_position != oldest.position()) {
-    progress = {oldest.position()};
+    progress = {oldest.position(), oldest.next_name()};
   }
-  PartCursor cursor(table, {.prefix = oldest.prefix(), .includes_dropped = true}, blocks);
-  cursor.SeekTo(progress.next_name);
-  size_t part_bytes = 0;
-  for (size_t name_count = 0; cursor.Advance(); ++name_count) {
-    const PartPointer& part = cursor.part();
-    const pb::DropList::Drop* drop = part == nullptr ? nullptr : table.FindDrop(*part);
-    progress.next_name = cursor.GetName();
-    if (name_count == kMaxNamesPerPurgeStep || std::ssize(change.removed) >= max_part_count ||
-        part_bytes >= max_bytes ||
-        (drop != nullptr && !change.removed.empty() &&
-         drop->position() != change.header.last_index())) {
-      return progress;
+  const bool is_detached = oldest.former_position() != 0;
+  const PartTable* source = is_detached ? table.FindFormerTable(oldest) : &table;
+  Change purge{header};
+  const bool is_at_end =
+      source == nullptr ||
+      CollectDroppedParts(*source, oldest, {max_part_count, max_bytes}, blocks, progress, purge);
+  PurgeStepPlan plan{.changes = {}, .progress = std::move(progress)};
+  Change list_change{header};
+  pb::DropList& list = *list_change.header.mutable_drop_list() = table.drop_list();
+  if (!purge.removed.empty()) {
+    purge.header.set_is_former_purge(is_detached);
+    plan.changes.push_back(std::move(purge));
+    if (is_detached) {  // Former runs get no shadows, so only this prevents a second removal.
+      list.mutable_drops(0)->set_next_name(plan.progress.next_name);
+      plan.changes.push_back(std::move(list_change));
     }
-    if (drop != nullptr) {
-      MarkAsPurge(*drop, change.header);
-      change.removed.push_back(part);
-      part_bytes += part->bytes().size();
-    }
-  }
-  if (change.removed.empty()) {
-    pb::DropList& list = *change.header.mutable_drop_list() = table.drop_list();
+  } else if (is_at_end) {
     list.mutable_drops()->DeleteSubrange(0, 1);
+    plan.changes.push_back(std::move(list_change));
   }
-  return progress;
+  return plan;
 }
 
 }  // namespace deed

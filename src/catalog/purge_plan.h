@@ -1,7 +1,7 @@
 // Deferred drops and their purges (S37).
 #pragma once
 
-#include "catalog/part_table.h"
+#include "catalog/namespace_state.h"
 #include "format/change.h"
 
 namespace deed {
@@ -18,16 +18,28 @@ void AddDeferredDrop(const PartTable& table, const std::string& prefix, pb::Chan
 // and the time of that drop (S69).
 void MarkAsPurge(const pb::DropList::Drop& drop, pb::Change& header);
 
+// Returns true if a split or a join of a release before 0.6.0 has left a drop attached. Its parts
+// may have names that belong to other shards.
+bool HasDropBeforeMove(const NamespaceState& state);
+
+// Returns true if a drop still needs the former runs at `position`.
+bool HasDetachedDrop(const PartTable& table, uint64_t position);
+
 // The oldest drop of a table, at `drop_position`, has no parts below `next_name`.
 struct PurgeProgress {
   uint64_t drop_position = 0;
   std::string next_name = {};
 };
 
-// Fills `change` with the next step of the purge of `table`: the removal of dropped parts, up to
-// the one that reaches a limit, or the end of its oldest drop. A step that has only passed other
-// names leaves it empty. Requires a drop. Returns the progress after `change`.
-PurgeProgress PlanPurge(const PartTable& table, PurgeProgress progress, int max_part_count,
-                        size_t max_bytes, BlockSet& blocks, Change& change);
+struct PurgeStepPlan {
+  std::vector<Change> changes;  // Of one record. Empty if the step has only passed other names.
+  PurgeProgress progress;       // After them.
+};
+
+// Plans the next step of the purge of `table`: the removal of dropped parts, up to the one that
+// reaches a limit, or the end of its oldest drop. Requires a drop. `header` has the shard, its term
+// and the time.
+PurgeStepPlan PlanPurge(const PartTable& table, PurgeProgress progress, int max_part_count,
+                        size_t max_bytes, BlockSet& blocks, const pb::Change& header);
 
 }  // namespace deed

@@ -97,6 +97,9 @@ PartPointer FindCurrentPart(const NamespaceState& state, const pb::Request::Reso
 PartPointer FindReferencedPart(const NamespaceState& state, const pb::Request::Resolve& resolve,
                                BlockSet& blocks) {
   PartPointer part = FindCurrentPart(state, resolve, blocks);
+  if (part == nullptr && resolve.has_version()) {
+    part = state.part_table().FindDetached(resolve.name(), resolve.version(), blocks);
+  }
   return part != nullptr || !resolve.has_version()
              ? part
              : FindRetainedPart(state.part_table(), resolve.name(), resolve.version(), blocks);

@@ -31,6 +31,41 @@ void NarrowRun(double fraction, pb::CatalogRun& run) {
   run.set_shadow_content_bytes(scale(run.shadow_content_bytes()));
 }
 
+// Makes `run`, which is still listed as in its source, hide the parts that `drops` cover there.
+void ExcludeDroppedParts(const pb::DropList& drops, pb::CatalogRun& run) {
+  const bool is_inherited = run.has_inheritance();
+  for (const pb::DropList::Drop& drop : drops.drops()) {
+    if (run.last_name() >= drop.prefix() && run.first_name() < drop.prefix() + kMaxNameByte &&
+        run.inheritance().bound_index() < drop.position()) {
+      pb::DropList::Drop& excluded = *run.mutable_inheritance()->add_excluded_drops();
+      excluded.set_prefix(drop.prefix());
+      // The entries of an inherited run have the indexes of an earlier shard.
+      excluded.set_position(is_inherited ? UINT64_MAX : drop.position());
+    }
+  }
+}
+
+bool HidesDroppedPart(const pb::DropList& drops, const pb::Shadow& shadow) {
+  return std::ranges::any_of(drops.drops(), [&](const pb::DropList::Drop& drop) {
+    return shadow.name().starts_with(drop.prefix()) && shadow.bound_index() < drop.position();
+  });
+}
+
+// The attached drops continue in the former runs at `position`. Without runs, they end.
+void DetachDrops(const PartTable& table, bool has_runs, uint64_t position, Change& last) {
+  if (!table.has_drops()) {
+    return;
+  }
+  pb::DropList& list = *last.header.mutable_drop_list();
+  for (const pb::DropList::Drop& drop : table.drop_list().drops()) {
+    if (drop.former_position() != 0) {
+      *list.add_drops() = drop;
+    } else if (has_runs) {
+      (*list.add_drops() = drop).set_former_position(position);
+    }
+  }
+}
+
 std::string GetFormerRunsName(uint64_t position) {
   return GetTryPartName(kFormerRunsPrefix, position);
 }
@@ -85,12 +120,17 @@ pb::RunSet GetVisibleRuns(const PartTable& table) {
       *visible.add_shadows() = shadow.Encode(name);
     }
   }
+  for (const pb::DropList::Drop& drop : table.drop_list().drops()) {
+    if (drop.former_position() == 0) {
+      *visible.mutable_drop_list()->add_drops() = drop;
+    }
+  }
   return visible;
 }
 
 PartTable LoadRunSet(const pb::RunSet& runs) {
   PartTable table;
-  DEED_CHECK(table.LoadRuns(runs.runs(), runs.shadows()).ok());
+  DEED_CHECK(table.LoadRunSet(runs).ok());
   return table;
 }
 
@@ -101,28 +141,32 @@ void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target,
                  std::string_view delimiter, pb::RunSet& inherited) {
   uint64_t tier = inherited.runs().empty() ? 0 : inherited.runs().rbegin()->tier();
   std::optional<uint64_t> source_tier;
+  PartTable drop_table;
+  drop_table.SetDropList(runs.drop_list(), /*max_index=*/0);
   for (const pb::CatalogRun& run : std::views::reverse(runs.runs())) {
     const pb::CatalogRun::Inheritance& earlier = run.inheritance();
     const HashRange listed =
         earlier.is_narrowed() ? HashRange{earlier.first_hash(), earlier.last_hash()} : source;
     const HashRange range = IntersectHashRanges(listed, target);
-    if (range.first > range.last) {
+    if (range.first > range.last || drop_table.IsRunDropped(run, "")) {
       continue;
     }
     tier += std::exchange(source_tier, run.tier()) != run.tier() ? 1 : 0;
     pb::CatalogRun& copy = *inherited.add_runs() = run;
     copy.set_tier(tier);
+    ExcludeDroppedParts(runs.drop_list(), copy);
     copy.mutable_inheritance()->set_first_hash(range.first);
     copy.mutable_inheritance()->set_last_hash(range.last);
     copy.mutable_inheritance()->set_shard_key_delimiter(std::string(delimiter));
-    if (CountHashes(range) < CountHashes({})) {
+    if (CountHashes(range) < CountHashes({}) || !copy.inheritance().excluded_drops().empty()) {
       NarrowRun(CountHashes(range) / CountHashes(listed), copy);
     }
   }
   const HashRange common = IntersectHashRanges(source, target);
   for (const pb::Shadow& shadow : runs.shadows()) {
     if (const uint32_t hash = HashShardKey(shadow.name(), delimiter);
-        common.first <= hash && hash <= common.last) {
+        source_tier && common.first <= hash && hash <= common.last &&
+        !HidesDroppedPart(runs.drop_list(), shadow)) {
       *inherited.add_shadows() = shadow;
     }
   }
@@ -136,11 +180,12 @@ bool ReplacesRuns(const PartTable& table, const pb::Intent& intent) {
 
 void PlanInheritance(const PartTable& table, const pb::Intent& intent, uint64_t position,
                      Change& last) {
+  pb::FormerRuns former;
+  const pb::RunSet& own = *former.mutable_run_set() = GetVisibleRuns(table);
+  DetachDrops(table, !own.runs().empty(), position, last);
   if (!ReplacesRuns(table, intent)) {
     return;
   }
-  pb::FormerRuns former;
-  const pb::RunSet& own = *former.mutable_run_set() = GetVisibleRuns(table);
   pb::CatalogEdit& edit = *last.header.mutable_catalog_edit();
   *edit.mutable_removed_runs() = own.runs();
   *edit.mutable_added_runs() = intent.inherited().runs();

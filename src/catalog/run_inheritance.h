@@ -20,14 +20,14 @@ struct HashRange {
 // Returns the hashes of the names that a shard may have in the current generation of `map`.
 HashRange GetHashRange(const pb::ShardMap& map, uint32_t shard_number);
 
-// Returns the runs and the shadows of the visible names of `table`.
+// Returns the runs and the shadows of the visible names of `table`, and its attached drops.
 pb::RunSet GetVisibleRuns(const PartTable& table);
 
-// Returns a table with only these runs and shadows, which must be valid.
+// Returns a table with only these runs, shadows and drops, which must be valid.
 PartTable LoadRunSet(const pb::RunSet& runs);
 
 // Adds the share of the shard with `target` to `inherited`. `runs` are from the one with `source`,
-// and their entries outside that range reach no target.
+// and neither their dropped parts nor their entries outside that range reach a target.
 void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target,
                  std::string_view delimiter, pb::RunSet& inherited);
 
@@ -35,8 +35,8 @@ void InheritRuns(const pb::RunSet& runs, HashRange source, HashRange target,
 bool ReplacesRuns(const PartTable& table, const pb::Intent& intent);
 
 // Lets the resolution of `intent`, a committed split, join or transfer, replace the visible runs of
-// `table` by the inherited ones. `last` is its last change, and follows the one that reaches
-// `position`.
+// `table` by the inherited ones. It detaches the pending drops, whose resident parts the resolution
+// must have purged. `last` is its last change, and follows the one that reaches `position`.
 void PlanInheritance(const PartTable& table, const pb::Intent& intent, uint64_t position,
                      Change& last);
 

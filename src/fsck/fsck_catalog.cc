@@ -1,17 +1,68 @@
 #include "fsck/fsck_catalog.h"
 
+#include <algorithm>
 #include <set>
 #include <utility>
 
 #include "attempt/reader.h"
 #include "catalog/internal_parts.h"
+#include "catalog/listing.h"
+#include "catalog/run_inheritance.h"
 #include "format/keys.h"
+#include "fsck/traced_transfers.h"
 #include "runtime/combinators.h"
 
 namespace deed {
 namespace {
 
 constexpr size_t kConcurrentCatalogRunCount = 4;
+
+// Returns true if `other`, which began as a copy of `table`, has replaced its runs.
+bool HasOtherRuns(const PartTable& table, const PartTable& other) {
+  return table.runs().GetRuns() != other.runs().GetRuns();
+}
+
+// Visits the unpurged parts of `drop` in `table`.
+Task<Status> ScanDrop(FsckContext& context, const PartTable& table, const pb::DropList::Drop& drop,
+                      const CatalogReader::BatchVisitor& visit) {
+  const auto visit_dropped = [&](std::vector<PartPointer> parts) {
+    std::erase_if(parts, [&](const PartPointer& part) {
+      return part->name() < drop.next_name() || table.FindDropPosition(*part) != drop.position();
+    });
+    return visit(std::move(parts));
+  };
+  co_return co_await context.catalog.ScanParts(
+      table, {.prefix = drop.prefix(), .includes_dropped = true}, visit_dropped, kNoDeadline,
+      GetPrecedingName(drop.next_name()));
+}
+
+// Visits the stored dropped parts of the loaded state that `scanned_table` lacks: those of the
+// detached drops, and those of the others if that table is from after a pending move.
+Task<Status> ScanDetachedParts(FsckContext& context, ReplicaLoader& loader,
+                               const PartTable& scanned_table,
+                               const CatalogReader::BatchVisitor& visit) {
+  const PartTable table = loader.state().part_table();
+  const PartTable departing_table = table.has_drops() && HasOtherRuns(table, scanned_table)
+                                        ? LoadRunSet(GetVisibleRuns(table))
+                                        : PartTable();
+  for (const pb::DropList::Drop& drop : table.drop_list().drops()) {
+    const PartTable* source =
+        drop.former_position() == 0 ? &departing_table : table.FindFormerTable(drop);
+    const Status status =
+        source == nullptr ? Status() : co_await ScanDrop(context, *source, drop, visit);
+    if (!context.IsDamage(status)) {
+      DEED_CO_RETURN_IF_ERROR(status);
+      continue;
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context.GetDeadline()));
+    co_return std::ranges::count(loader.state().part_table().drop_list().drops(), drop.position(),
+                                 &pb::DropList::Drop::position) > 0
+        ? MakeError(StatusCode::kCorrupt, "a catalog run is lost: {}", status.message())
+        : MakeError(StatusCode::kUnavailable, "a purge has ended while its catalog runs were read")
+              .WithDetail(DividedTrace{});
+  }
+  co_return Status();
+}
 
 }  // namespace
 
@@ -28,9 +79,12 @@ Task<Status> ScanShardParts(FsckContext& context, ReplicaLoader& loader, bool in
                                                   ? select_table(last_name)
                                                   : Result<PartTable>(loader.state().part_table()));
     const Status status = co_await context.catalog.ScanParts(
-        std::move(table),
+        table,
         {.includes_dropped = includes_dropped, .includes_internal = true, .on_shadow = on_shadow},
         visit_batch, kNoDeadline, last_name);
+    if (status.ok() && includes_dropped) {
+      co_return co_await ScanDetachedParts(context, loader, table, visit);
+    }
     if (!context.IsDamage(status)) {
       co_return status;
     }

@@ -15,7 +15,8 @@ using TableSelector = std::function<Result<PartTable>(const std::string& last_na
 
 // Visits the bound and the internal parts of the shard that `loader` has loaded, in name order. If
 // a run is missing, it refreshes `loader`, and continues after the last visited name. Fails with
-// kCorrupt if the new state needs that run too (S114).
+// kCorrupt if the new state needs that run too (S114). With `includes_dropped`, the parts of the
+// detached drops of the last state follow, in batches that may be empty.
 Task<Status> ScanShardParts(FsckContext& context, ReplicaLoader& loader, bool includes_dropped,
                             CatalogReader::BatchVisitor visit, TableSelector select_table = nullptr,
                             std::function<void(std::string_view)> on_shadow = nullptr);

@@ -498,7 +498,10 @@ class Tracer {
       };
       if (position < std::pair(traced.traced_term, traced.traced_position)) {
         counts_.UndoRunEdits(change);
-        counts_.UndoPartChanges(change, is_included);
+        // The parts of detached drops were traced last.
+        counts_.UndoPartChanges(change, [&](const std::string& name) {
+          return change.is_former_purge() || is_included(name);
+        });
         if (change.transfers_runs()) {
           progress_.add_included_transfer_ids(change.try_id());
         }

@@ -29,9 +29,10 @@ Status ReplaceRuns(const pb::Intent& intent, uint64_t position, PartTable& table
 // The resident parts of `original` stay references until the resolution of a transfer. They get
 // internal names in its copy `table`, so that they hide no part that arrives in a run.
 Status HideResidentParts(const PartTable& original, PartTable& table) {
-  for (auto entry = original.map().lower_bound(GetFirstVisibleName(""));
-       entry != original.map().end(); ++entry) {
-    PartFields fields = entry->second->GetFields();
+  PartTable::ResidentCursor cursor(original, /*includes_dropped=*/true);
+  cursor.SeekTo(GetFirstVisibleName(""));
+  while (const PartPointer* part = cursor.Next()) {
+    PartFields fields = (*part)->GetFields();
     table.Extract(fields.name);
     const std::string name = GetTryPartName(kStagedPrefix, 0).append(fields.name);
     fields.name = name;

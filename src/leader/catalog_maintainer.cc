@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "base/names.h"
 #include "catalog/flush_plan.h"
+#include "catalog/purge_plan.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
 #include "runtime/combinators.h"
@@ -27,12 +28,9 @@ uint64_t GetInheritanceIndex(const ShardLeader& shard) {
   return std::max(timeline.move_index(), timeline.transfer_index());
 }
 
-// S116: a split or a join leaves the resident dropped parts in their shard, although their names
-// may now belong to another one. They must not enter a run.
+// S116: no name of another shard may enter a run.
 bool MustPurgeBeforeFlush(const ShardLeaderPointer& shard) {
-  const PartTable& table = shard->state().part_table();
-  return table.has_drops() && !table.dropped_map().empty() &&
-         table.drop_list().drops(0).position() < shard->state().timeline().message().move_index();
+  return !shard->state().dropped_parts().empty() && HasDropBeforeMove(shard->state());
 }
 
 std::span<const CatalogTier> SelectDueTiers(ShardLeader& shard, const CatalogTuning& tuning) {

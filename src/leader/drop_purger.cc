@@ -24,30 +24,35 @@ Task<bool> PurgeStep(Runtime& runtime, LogSession& session, RetentionClock& rete
   }
   const PartTable& table = shard->state().part_table();
   BlockSet blocks(&session.GetCatalogCache());
-  Change change;
-  while (table.has_drops()) {
-    change = shard->CreateChange();
-    change.header.set_time_ms(retention.CreateTimestampMs());
-    PurgeProgress progress =
+  Record record;
+  // S155: a trace that has applied the intent of a move relies on the dropped parts that it saw.
+  while (table.has_drops() && !shard->control().AreRunsLocked()) {
+    pb::Change header = shard->CreateChange().header;
+    header.set_time_ms(retention.CreateTimestampMs());
+    PurgeStepPlan plan =
         PlanPurge(table, shard->catalog_work().purge, session.tuning().max_parts_per_change,
-                  step_bytes, blocks, change);
+                  step_bytes, blocks, header);
     if (blocks.is_complete()) {
-      shard->catalog_work().purge = std::move(progress);
+      shard->catalog_work().purge = std::move(plan.progress);
+      record.changes = std::move(plan.changes);
       break;
     }
-    change = {};
+    plan = {};
     if (!(co_await session.ReadMissingBlocks(*shard, blocks, kNoDeadline)).ok()) {
       co_await Sleep(runtime,
                      session.tuning().maintenance_interval);  // Reads and fsck report damage.
       co_return true;
     }
   }
-  if (change.removed.empty() && !change.header.has_drop_list()) {
-    co_await Sleep(runtime, Duration::zero());
+  if (record.changes.empty()) {
+    co_await Sleep(runtime, shard->control().AreRunsLocked()
+                                ? session.tuning().maintenance_interval / 4
+                                : Duration::zero());
     co_return true;
   }
-  runtime.Count<"node.parts_purged">(change.removed.size());
-  const uint64_t position = session.Append({.changes = {std::move(change)}});
+  runtime.Count<"node.parts_purged">(record.changes.front().removed.size());
+  runtime.Count<"node.former_purges">(record.changes.front().header.is_former_purge() ? 1 : 0);
+  const uint64_t position = session.Append(std::move(record));
   std::ignore = co_await session.writer().WaitUntilEffective(position, kNoDeadline);
   co_return true;
 }

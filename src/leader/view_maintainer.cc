@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "catalog/purge_plan.h"
 #include "catalog/run_inheritance.h"
 #include "runtime/combinators.h"
 
@@ -100,7 +101,7 @@ class ViewMaintainer {
   void ExpireFormerRuns(const ShardLeader& shard) {
     const PartTable& table = shard.state().part_table();
     while (const std::optional<pb::FormerRuns> former = FindOldestFormerRuns(table)) {
-      if (IsRetained(shard, former->time_ms()) ||
+      if (IsRetained(shard, former->time_ms()) || HasDetachedDrop(table, former->position()) ||
           shard.views().table().HasLeaseBelow(former->position())) {
         return;
       }

@@ -157,6 +157,9 @@ Status ShardReplica::ApplyChange(const pb::Change& change, const pb::Slot& slot)
   if (!tolerates_lost_changes_) {
     return state_.Apply(change, slot);
   }
+  if (change.is_former_purge()) {  // A part of the shard may have the same name.
+    return state_.Apply(change, slot);
+  }
   const std::optional<pb::Intent> intent = FindAppliedMove(change);
   if (intent) {
     DEED_RETURN_IF_ERROR(
@@ -268,7 +271,8 @@ Status ShardReplica::ApplySegment(const pb::Segment& segment) {
       for (const pb::Part& part : change.added()) {
         tail_names_.emplace_back(sequence, part.name());
       }
-      for (int index = 0; index < change.removed_size() && !state_.part_table().runs().empty();
+      for (int index = 0; index < change.removed_size() && !change.is_former_purge() &&
+                          !state_.part_table().runs().empty();
            ++index) {
         tail_names_.emplace_back(sequence, change.removed(index).name());
       }

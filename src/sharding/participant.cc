@@ -11,6 +11,7 @@
 #include "catalog/internal_parts.h"
 #include "catalog/part_cursor.h"
 #include "catalog/properties.h"
+#include "catalog/purge_plan.h"
 #include "catalog/queries.h"
 #include "catalog/run_inheritance.h"
 #include "catalog/shard_map.h"
@@ -87,9 +88,8 @@ class Participant {
       co_return MakeError(StatusCode::kUnavailable, "{} must flush its parts first",
                           QuoteText(FormatShardName(shard_->namespace_name())));
     }
-    // PlanTransfers decides under the lock. This only saves the tries that it would refuse.
-    if (lock_step_.mode() == pb::ShardRequest::TRANSFER &&
-        shard_->state().part_table().has_drops()) {
+    // No such drop can appear while the try waits for its lock.
+    if (passes_runs && HasDropBeforeMove(shard_->state())) {
       co_return MakeError(StatusCode::kUnavailable, "{} must purge its dropped parts first",
                           QuoteText(FormatShardName(shard_->namespace_name())));
     }
@@ -133,7 +133,6 @@ class Participant {
     }
     if (passes_runs && !reply.is_truncated()) {
       *fields.mutable_run_set() = GetVisibleRuns(shard_->state().part_table());
-      fields.set_has_drops(shard_->state().part_table().has_drops());
     }
     if (lock_step_.reads_all_contents() && !passes_runs) {
       shard_->MarkPartsShared();

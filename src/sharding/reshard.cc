@@ -33,12 +33,27 @@ ShareMap CreateShares(std::string_view namespace_name, const pb::ShardMap& new_m
   return shares;
 }
 
+const pb::Properties& GetLockedProperties(std::string_view namespace_name, const ShareMap& shares,
+                                          const pb::ShardMap& map) {
+  const uint32_t number = GetShardNumbers(map, GetCurrentGeneration(map) - 1).front();
+  return shares.at(ShardId(GetShardName(namespace_name, number))).locked.properties();
+}
+
+// The properties may have changed since the split was planned.
+Status CheckShardLimit(const pb::Properties& properties, const pb::ShardMap& map) {
+  const uint32_t generation = GetCurrentGeneration(map);
+  const uint32_t limit = properties.max_shard_count();
+  return limit == 0 || GetShardCount(map, generation) <=
+                           std::max(limit, GetShardCount(map, generation - 1))
+             ? Status()
+             : MakeError(StatusCode::kUnavailable, "its max_shards is now {}", limit);
+}
+
 // S141: the new generation gets the properties, and divides the names by their delimiter. No change
 // reaches a shard outside it, so such a shard keeps no attributes.
 void InheritProperties(std::string_view namespace_name, ShareMap& shares, pb::ShardMap& map) {
   const uint32_t generation = GetCurrentGeneration(map);
-  const ShardId source(GetShardName(namespace_name, GetShardNumbers(map, generation - 1).front()));
-  const pb::Properties& properties = shares.at(source).locked.properties();
+  const pb::Properties& properties = GetLockedProperties(namespace_name, shares, map);
   map.mutable_generations()->rbegin()->set_shard_key_delimiter(properties.shard_key_delimiter());
   if (!properties.has_version()) {
     return;
@@ -117,10 +132,12 @@ Task<Status> RunReshard(const CommitTry::Dependencies& dependencies, SessionPoin
   DEED_CO_RETURN_IF_ERROR(co_await commit_try.LockShares(deadline));
   DEED_CO_RETURN_IF_ERROR(co_await commit_try.TakeQueuedLocks(deadline));  // The writes stop here.
 
-  InheritProperties(GetNamespaceOfShard(home->namespace_name()), shares, map);
+  const std::string_view namespace_name = GetNamespaceOfShard(home->namespace_name());
+  DEED_CO_RETURN_IF_ERROR(CheckShardLimit(GetLockedProperties(namespace_name, shares, map), map));
+  InheritProperties(namespace_name, shares, map);
   DEED_CO_RETURN_IF_ERROR(SetMinIdTime(shares, dependencies.runtime.GetWallTimeMs(), map));
   DEED_CO_RETURN_IF_ERROR(SetMinIndexes(shares));
-  const RunTargets targets{GetNamespaceOfShard(home->namespace_name()), map};
+  const RunTargets targets{namespace_name, map};
   for (const ShardId& source : std::views::keys(shares)) {
     DEED_CO_RETURN_IF_ERROR(PassRuns(source, old_map, targets, GetShardKeyDelimiter(map), shares));
   }

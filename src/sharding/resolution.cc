@@ -106,14 +106,29 @@ class ChangeSequence {
   size_t part_bytes_ = 0;
 };
 
+// S116: a move purges the resident dropped parts, and leaves the others in the former runs.
+void VisitPartsPurgedByMove(const ResolutionInput& input, PartVisitor visit) {
+  if (input.is_committed && MovesAllParts(input.intent)) {
+    const PartTable::Map& parts = input.parts.dropped_map();
+    auto entry = parts.begin();
+    while (entry != parts.end() && visit(entry->second)) {
+      ++entry;
+    }
+  }
+}
+
 // S37: a dropped part is purged before its name is bound again.
 void PlanPurges(const ResolutionInput& input, const std::vector<PartPointer>& staged,
                 size_t staged_prefix_size, std::vector<Change>& changes) {
   std::map<uint64_t, std::vector<PartPointer>> dropped_parts;  // By the position of their drop.
-  for (const PartPointer& part : staged) {
-    if (PartPointer dropped =
-            input.parts.FindDropped(part->name().substr(staged_prefix_size), *input.blocks)) {
-      dropped_parts[input.parts.FindDropPosition(*dropped)].push_back(dropped);
+  const auto add = [&](const PartPointer& part) {
+    return dropped_parts[input.parts.FindDropPosition(*part)].push_back(part), true;
+  };
+  VisitPartsPurgedByMove(input, add);
+  for (size_t index = 0; index < staged.size() && !MovesAllParts(input.intent); ++index) {
+    if (const PartPointer dropped = input.parts.FindDropped(
+            staged[index]->name().substr(staged_prefix_size), *input.blocks)) {
+      add(dropped);
     }
   }
   for (auto& [position, parts] : dropped_parts) {
@@ -254,6 +269,7 @@ bool IsSmallResolution(const ResolutionInput& input) {
   };
   VisitPrefix(input, GetTryPartName(kStagedPrefix, input.intent.try_id()), spend);
   VisitRemovedParts(input, spend);
+  VisitPartsPurgedByMove(input, spend);
   return !budget.IsExceeded();
 }
 

@@ -15,12 +15,6 @@ Status PassRuns(const ShardId& source, const pb::ShardMap& source_map, RunTarget
   if (runs.runs().empty()) {
     return {};
   }
-  // Dropped parts stay in their shard, so they must not be in a run that leaves it, nor have the
-  // name of a part that arrives in one.
-  const auto has_drops = [](const auto& entry) { return entry.second.locked.has_drops(); };
-  if (std::ranges::any_of(shares, has_drops)) {
-    return MakeError(StatusCode::kUnavailable, "the purge of a drop must finish first");
-  }
   if (std::ranges::any_of(runs.runs(), [&](const pb::CatalogRun& run) {
         return run.inheritance().is_narrowed() &&
                run.inheritance().shard_key_delimiter() != delimiter;

@@ -11,6 +11,7 @@
 #include "catalog/mutated_namespaces.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
+#include "sharding/stated_sequences.h"
 #include "sharding/transfer_plan.h"
 
 namespace deed {
@@ -135,11 +136,14 @@ Status AddViews(const NamespaceMaps& maps, ShareMap& shares, PlannerInput& input
 }
 
 // A drop need not read its parts. Each shard finds those with the prefix when it resolves its
-// intent.
-void AddDroppedPrefixes(const pb::Operation& operation, ShareMap& shares) {
+// intent. A namespace that was never written must log no change, which would count as a write.
+void AddDroppedPrefixes(const pb::Operation& operation, const PlannerInput& input,
+                        ShareMap& shares) {
   for (const pb::Mutation& mutation : operation.mutations()) {
     for (auto& [shard, share] : shares) {
-      if (IsDrop(mutation) && GetNamespace(shard) == mutation.source_namespace()) {
+      if (IsDrop(mutation) && GetNamespace(shard) == mutation.source_namespace() &&
+          (share.intent.version_count() > 0 ||
+           input.namespaces.at(mutation.source_namespace()).last_index > 0)) {
         share.intent.mutable_removed()->add_prefixes(mutation.source_name());
         if (!mutation.is_permanent()) {
           share.intent.mutable_undo()->set_operation_id(operation.operation_id());
@@ -270,7 +274,11 @@ Result<pb::Receipt> PlanShares(const pb::Operation& operation, PlannerInput inpu
                                const NamespaceMaps& maps, ShareMap& shares) {
   DEED_RETURN_IF_ERROR(AddViews(maps, shares, input));
   input.exceeds_index_limit = ExceedsIndexLimit(operation, maps, shares);
+  const std::set<std::string> stated_names = StartStatedSequences(operation, shares, input);
   std::vector<Change> changes = PlanOperation(operation, input);
+  for (const std::string& name : stated_names) {
+    StateSequences(name, input.home, changes);
+  }
   std::map<std::string, uint64_t> version_counts;
   std::map<std::string, uint64_t> max_sequences;
   for (Change& change : changes) {
@@ -301,7 +309,7 @@ Result<pb::Receipt> PlanShares(const pb::Operation& operation, PlannerInput inpu
   pb::Receipt& receipt = *changes.back().header.mutable_receipt();
   receipt.clear_last_index();  // S147: each shard chooses its position when it resolves its intent.
   if (receipt.refusal() == pb::Receipt::NONE) {
-    AddDroppedPrefixes(operation, shares);
+    AddDroppedPrefixes(operation, input, shares);
     DEED_RETURN_IF_ERROR(PlanTransfers(operation, maps, shares));
     CountShares(operation, shares);
   }

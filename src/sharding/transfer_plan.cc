@@ -1,11 +1,11 @@
 #include "sharding/transfer_plan.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 #include <vector>
 
 #include "base/errors.h"
-#include "base/names.h"
 #include "catalog/mutated_namespaces.h"
 #include "catalog/shard_map.h"
 #include "catalog/version.h"
@@ -16,29 +16,42 @@
 namespace deed {
 namespace {
 
+// Returns an index below the version indexes of all parts that `share` has read.
+uint64_t FindBaseIndex(const ShardShare& share) {
+  uint64_t min_index = UINT64_MAX;
+  for (const PartPointer& part : share.read_parts) {
+    min_index = std::min(min_index, part->version().index());
+  }
+  for (const pb::CatalogRun& run : share.locked.run_set().runs()) {
+    if (share.locked.has_parts() && (run.part_count() > 0 || run.inheritance().is_narrowed())) {
+      min_index = std::min(min_index, run.min_version_index() + run.inheritance().index_offset());
+    }
+  }
+  return std::max<uint64_t>(min_index, 1) - 1;
+}
+
 // What the shares of one namespace have read.
 struct LockedNamespace {
   LockedNamespace(const std::string& name, const NamespaceMaps& maps, const ShareMap& shares)
       : name(name), map(maps.at(name)) {
     for (const uint32_t number : GetShardNumbers(map, GetCurrentGeneration(map))) {
-      const pb::ShardReply& locked =
-          shares.at(shards.emplace_back(GetShardName(name, number))).locked;
+      const ShardShare& share = shares.at(shards.emplace_back(GetShardName(name, number)));
+      const pb::ShardReply& locked = share.locked;
+      base_index = std::min(base_index, FindBaseIndex(share));
       max_index = std::max(max_index, locked.position().index());
       has_parts = has_parts || locked.has_parts();
-      has_drops = has_drops || locked.has_drops();
     }
     const pb::Properties& properties = shares.at(shards.front()).locked.properties();
-    base_index = properties.base_index();
+    base_index = std::max(properties.base_index(), std::min(base_index, max_index));
     delimiter = properties.shard_key_delimiter();
   }
 
   const std::string& name;
   const pb::ShardMap& map;
   std::vector<ShardId> shards;
-  uint64_t base_index = 0;
+  uint64_t base_index = UINT64_MAX;  // All its parts have greater version indexes.
   uint64_t max_index = 0;
   bool has_parts = false;
-  bool has_drops = false;
   std::string delimiter;
 };
 
@@ -58,7 +71,7 @@ Status PlanDeparture(const LockedNamespace& source, const LockedNamespace& targe
     transfer.set_target_namespace(target.name);
     transfer.set_max_index(source.max_index);
     transfer.set_index_offset(index_offset);
-    if (share.locked.has_parts()) {  // Otherwise its runs have only removed parts.
+    if (share.locked.has_parts()) {  // Otherwise its runs have only removed or dropped parts.
       DEED_RETURN_IF_ERROR(
           PassRuns(shard, source.map, {target.name, target.map}, source.delimiter, shares));
     }
@@ -84,6 +97,7 @@ void PlanArrival(const LockedNamespace& source, const LockedNamespace& target, S
     intent.set_min_index(max_index);
     intent.set_min_root_index(max_index);
     intent.set_max_source_index(source.max_index);
+    intent.mutable_properties()->set_max_transferred_index(max_index);
     intent.mutable_properties()->set_base_index(source.has_parts ? source.base_index + index_offset
                                                                  : max_index);
     for (int index = 0; index < intent.inherited().runs_size(); ++index) {
@@ -118,16 +132,17 @@ bool ExceedsIndexLimit(const pb::Operation& operation, const NamespaceMaps& maps
 }
 
 Status PlanTransfers(const pb::Operation& operation, const NamespaceMaps& maps, ShareMap& shares) {
-  for (const auto& [target_name, source_name] : GetTransferSources(operation)) {
-    if (IsChangeIncomplete(maps.at(source_name)) || IsChangeIncomplete(maps.at(target_name))) {
+  const std::map<std::string, std::string> sources = GetTransferSources(operation);
+  std::map<std::string, LockedNamespace> namespaces;  // A departure takes the parts of its shares.
+  for (const std::string& name : std::views::keys(sources)) {
+    if (IsChangeIncomplete(maps.at(name))) {
       return MakeError(StatusCode::kUnavailable, "a split or a join must finish first");
     }
-    const LockedNamespace source(source_name, maps, shares);
-    const LockedNamespace target(target_name, maps, shares);
-    if (source.has_drops) {  // S152: its runs leave it, and the purge would miss their parts.
-      return MakeError(StatusCode::kUnavailable, "namespace {} must purge its dropped parts first",
-                       QuoteText(source_name));
-    }
+    namespaces.try_emplace(name, name, maps, shares);
+  }
+  for (const auto& [target_name, source_name] : sources) {
+    const LockedNamespace& source = namespaces.at(source_name);
+    const LockedNamespace& target = namespaces.at(target_name);
     DEED_RETURN_IF_ERROR(PlanDeparture(source, target, shares));
     PlanArrival(source, target, shares);
   }

@@ -89,6 +89,11 @@ class PendingDropTest : public ::testing::Test {
         .status();
   }
 
+  std::string ReadContent(const std::string& namespace_name, const std::string& name) {
+    const Result<sim::FileMap> files = node_->Run(node_->Fetch({namespace_name, name}));
+    return files.ok() ? files->at("data.bin") : files.status().message();
+  }
+
   std::vector<FsckProblem> FindProblems() {
     const Result<FsckReport> report = node_->Run(CheckPool(
         node_->pool(), node_->core().components().settings.member_shard_count(), {}, 30s));
@@ -146,7 +151,7 @@ TEST_F(PendingDropTest, AJoinKeepsThePartsThatAreBoundAgainAfterASplitDuringThei
   SplitTable("table");
   FlushShard(GetShard("table", 0));
   RunFor(2s);
-  ASSERT_LT(GetCounter("node.parts_purged"), 400);
+  ASSERT_LT(GetCounter("node.parts_purged"), 400);  // The split has purged the others.
   EXPECT_THAT(FindProblems(), IsEmpty());
   EXPECT_EQ(GetCounter("fsck.misplaced_shadows"), 0);
   RunFor(2min);
@@ -155,6 +160,85 @@ TEST_F(PendingDropTest, AJoinKeepsThePartsThatAreBoundAgainAfterASplitDuringThei
   FlushShard(GetShard("table", 2));
   JoinTable("table");
   EXPECT_EQ(ListNames(*node_, "table"), names);
+}
+
+TEST_F(PendingDropTest, ATableIsSplitAndJoinedWhileItsRunsArePurged) {
+  const std::vector<std::string> dropped_names = InsertParts("table", "p", 1000);
+  std::vector<std::string> names = InsertParts("table", "q", 50);
+  FlushShard(GetShard("table", 0));
+  const Drop drop{"table", "p"};
+  const Outcome outcome = Commit(*node_, {{drop}});
+  SplitTable("table");
+  EXPECT_EQ(ListNames(*node_, "table"), names);
+  Transaction puts;  // These names are also in the former runs, ahead of the purge.
+  for (const std::string& name : dropped_names | std::views::drop(990)) {
+    puts.mutations.emplace_back(CreatePut(*node_, "table", name, "new"));
+  }
+  names.insert(names.begin(), dropped_names.begin() + 990, dropped_names.end());
+  ASSERT_THAT(Commit(*node_, std::move(puts)), IsCommitted());
+  FlushShard(GetShard("table", 1));
+  JoinTable("table");
+  ASSERT_LT(GetCounter("node.parts_purged"), 900);
+  EXPECT_THAT(FindProblems(), IsEmpty());
+  ASSERT_TRUE(UndoDrop(drop, outcome, "early").ok());
+  RunFor(3min);
+  EXPECT_EQ(GetCounter("node.parts_purged"), 1000);
+  ASSERT_TRUE(UndoDrop(drop, outcome, "late").ok());
+  for (const char* namespace_name : {"early", "late"}) {
+    EXPECT_EQ(ListNames(*node_, namespace_name), dropped_names);
+    EXPECT_EQ(ReadContent(namespace_name, "p0999"), "tablep0999");
+  }
+  EXPECT_EQ(ListNames(*node_, "table"), names);
+  EXPECT_EQ(ReadContent("table", "p0999"), "new");
+  EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
+TEST_F(PendingDropTest, AnExchangeDoesNotWaitForPurgesAndTheirSuccessorFinishesThem) {
+  for (const char* namespace_name : {"a", "b"}) {
+    InsertParts(namespace_name, "p", 500);
+    InsertParts(namespace_name, "q", 500);
+    FlushShard(GetShard(namespace_name, 0));
+  }
+  const std::vector<std::string> names = ListNames(*node_, "a");
+  const std::string revision = node_->Run(node_->core().OpenView({"a", 10min}))->revision;
+  ASSERT_THAT(Commit(*node_, {{Drop{"a", "p", /*is_permanent=*/true}}}), IsCommitted());
+  ASSERT_THAT(Commit(*node_, {{Drop{"b", "q", /*is_permanent=*/true}}}), IsCommitted());
+  const auto list_revision = [&](const std::string& listed) {
+    return node_->Run(
+        node_->core().ListParts("a", {.limit = 2000, .revision = listed}, kNoDeadline));
+  };
+  const std::string later_revision = node_->Run(node_->core().OpenView({"a", 10min}))->revision;
+  ASSERT_THAT(Commit(*node_, {{ExchangeNamespaces{"a", "b"}}, std::nullopt, 3s}), IsCommitted());
+  RunFor(5s);
+  ASSERT_LT(GetCounter("node.parts_purged"), 500);
+  EXPECT_THAT(list_revision(revision)->parts, SizeIs(1000));
+  EXPECT_THAT(list_revision(later_revision)->parts, SizeIs(500));
+  EXPECT_THAT(FindProblems(), IsEmpty());
+  cluster_.CrashNode(*node_);
+  node_ = &cluster_.StartNode("node");
+  for (const char* namespace_name : {"a", "b"}) {
+    ASSERT_THAT(Commit(*node_, {{Drop{namespace_name, "none"}}}), IsCommitted());
+  }
+  RunFor(3min);
+  EXPECT_EQ(ListNames(*node_, "a"), std::vector(names.begin(), names.begin() + 500));
+  EXPECT_EQ(ListNames(*node_, "b"), std::vector(names.begin() + 500, names.end()));
+  EXPECT_EQ(ReadContent("a", "p0499"), "bp0499");
+  EXPECT_THAT(list_revision(revision)->parts, SizeIs(1000));
+  EXPECT_FALSE(GetShard("a", 0)->state().part_table().has_drops());
+  EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
+TEST_F(PendingDropTest, ADetachedDropHidesNoInheritedShadow) {
+  const std::vector<std::string> names = InsertParts("source", "p", 20);
+  FlushShard(GetShard("source", 0));
+  ASSERT_THAT(Commit(*node_, {{Remove{"source", names[0]}}}), IsCommitted());
+  InsertParts("target", "p", 500);
+  FlushShard(GetShard("target", 0));
+  ASSERT_THAT(Commit(*node_, {{DeleteNamespace{"target"}}}), IsCommitted());
+  ASSERT_THAT(Commit(*node_, {{RenameNamespace{"source", "target"}}}), IsCommitted());
+  FlushShard(GetShard("target", 0));
+  ASSERT_TRUE(GetShard("target", 0)->state().part_table().has_drops());
+  EXPECT_EQ(ListNames(*node_, "target"), std::vector(names.begin() + 1, names.end()));
 }
 
 TEST_F(PendingDropTest, AJoinIgnoresTheMisplacedShadowsOfAnEarlierRelease) {
