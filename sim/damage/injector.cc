@@ -45,7 +45,8 @@ std::optional<StoredKind> ClassifyObject(const std::string& key, const Cord& bod
       {ObjectKind::kIndexRoot, kIndexObject},
       {ObjectKind::kRun, kIndexObject}};
   const ObjectKind kind = DecodeTrailer(body)->kind;
-  if (kind == ObjectKind::kProbe || key.starts_with("probe/")) {
+  if (kind == ObjectKind::kProbe || kind == ObjectKind::kGenerationMarker ||
+      key.starts_with("probe/")) {
     return std::nullopt;
   }
   return kind == ObjectKind::kRegister ? ClassifyRegister(key) : kKinds.at(kind);

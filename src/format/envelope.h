@@ -43,6 +43,7 @@ enum class ObjectKind : uint16_t {
   kZonalCleanup = 51,
   kFsckCheckpoint = 70,
   kLossList = 71,
+  kGenerationMarker = 72,
 };
 
 struct Trailer {

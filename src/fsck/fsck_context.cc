@@ -62,6 +62,11 @@ Status FsckContext::AddDamage(const Status& status, FsckProblem problem) {
     return status;
   }
   problem.message = status.message();
+  if (const std::optional<ObjectId> segment = ObjectId::ParseKey(FindObjectKey(problem.message));
+      segment && IsLostSegmentError(status)) {
+    uint64_t& position = min_end_positions[segment->GetLog()];
+    position = std::max(position, segment->GetNumber() + 1);
+  }
   if (problem.object_key.empty()) {
     problem.object_key = FindObjectKey(problem.message);
   }

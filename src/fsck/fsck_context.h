@@ -67,6 +67,8 @@ struct FsckContext {
   FsckReport report = {};
   // By namespace: the transfers of runs that the earlier tries have found in the logs.
   std::map<std::string, uint64_t> transfer_counts = {};
+  // By log: the slot after the last one that a load has found to be lost.
+  std::map<LogId, uint64_t> min_end_positions = {};
 };
 
 }  // namespace deed

@@ -13,6 +13,7 @@
 #include "catalog/manifest.h"
 #include "catalog/version.h"
 #include "data/extent_reader.h"
+#include "fsck/dropped_parts.h"
 #include "fsck/fsck_catalog.h"
 #include "fsck/fsck_objects.h"
 #include "fsck/fsck_receipts.h"
@@ -77,12 +78,14 @@ class DataVerifier {
         std::vector<FsckProblem> problems,
         co_await VerifyCatalogRuns(context_, ListReferencedRuns(loader.state()), name));
     ReportProblems(std::move(problems));
-    const auto verify_parts = [&](std::vector<PartPointer> parts) -> Task<Status> {
+    const auto verify_parts =
+        [&, table = loader.state().part_table()](std::vector<PartPointer> parts) -> Task<Status> {
+      parts = RetainDroppedParts(table, std::move(parts));
       co_return co_await RunInParallel(
           context_.pool.runtime, parts.size(), kConcurrentPartCount,
           [&](size_t index) { return VerifyPart(loader, name, parts[index]); });
     };
-    co_return co_await ScanShardParts(context_, loader, /*includes_dropped=*/false, verify_parts);
+    co_return co_await ScanShardParts(context_, loader, /*includes_dropped=*/true, verify_parts);
   }
 
   Task<Result<std::vector<FsckProblem>>> VerifyMoved(const MovedBatch& batch) {

@@ -7,6 +7,7 @@
 #include "attempt/replacement.h"
 #include "catalog/internal_parts.h"
 #include "catalog/version.h"
+#include "fsck/dropped_parts.h"
 #include "fsck/fsck_catalog.h"
 #include "fsck/fsck_listing.h"
 #include "fsck/fsck_receipts.h"
@@ -115,11 +116,11 @@ Task<Status> ObjectProblems::ReportNamespace(ReplicaLoader& loader,
                                              const std::string& namespace_name) {
   std::vector<pb::Part> parts;
   const auto add_parts = [&](std::vector<PartPointer> batch) -> Task<Status> {
-    SelectAffectedParts(batch, parts);
+    SelectAffectedParts(RetainDroppedParts(loader.state().part_table(), std::move(batch)), parts);
     co_return Status();
   };
   DEED_CO_RETURN_IF_ERROR(
-      co_await ScanShardParts(context_, loader, /*includes_dropped=*/false, add_parts));
+      co_await ScanShardParts(context_, loader, /*includes_dropped=*/true, add_parts));
   DEED_CO_RETURN_IF_ERROR(co_await RemoveUndecidedSegmentSpans(context_, loader.state(), parts));
   DEED_CO_ASSIGN_OR_RETURN(
       std::vector<FsckProblem> problems,

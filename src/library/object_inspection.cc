@@ -51,6 +51,8 @@ std::string_view GetKindName(ObjectKind kind) {
       return "fsck_checkpoint";
     case ObjectKind::kLossList:
       return "loss_list";
+    case ObjectKind::kGenerationMarker:
+      return "generation_marker";
     case ObjectKind::kRegistration:
       return "registration";
     case ObjectKind::kZonalSet:

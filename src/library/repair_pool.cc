@@ -43,7 +43,7 @@ Task<Result<RepairReport>> RepairThroughNode(NodeCore& node, RepairOptions optio
   }
   if (MayHaveHiddenNamespaces(options, report)) {
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<RepairAction> actions,
-                             co_await UnhideNamespaces(node, timeout));
+                             co_await RepairDeletionMarkers(node, timeout));
     report.actions.insert(report.actions.end(), actions.begin(), actions.end());
   }
   co_return report;

@@ -7,6 +7,7 @@
 namespace deed {
 namespace {
 
+constexpr std::string_view kLostSegmentDescription = ": a proven segment is missing from the store";
 constexpr std::string_view kForkDescription =
     " has two versions, from a process whose memory was restored; unless that process still runs, "
     "run `deed repair`";
@@ -84,8 +85,12 @@ Status MakeForkError(LogId log, uint64_t sequence) {
 bool IsForkError(const Status& status) { return status.message().ends_with(kForkDescription); }
 
 Status MakeLostSegmentError(LogId log, uint64_t sequence) {
-  return MakeError(StatusCode::kCorrupt, "{}: a proven segment is missing from the store",
-                   ObjectId::ForSegment(log, sequence).ToKey());
+  return MakeError(StatusCode::kCorrupt, "{}{}", ObjectId::ForSegment(log, sequence).ToKey(),
+                   kLostSegmentDescription);
+}
+
+bool IsLostSegmentError(const Status& status) {
+  return status.message().contains(kLostSegmentDescription);
 }
 
 }  // namespace deed

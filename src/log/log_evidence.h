@@ -30,6 +30,7 @@ Status CheckHeadFollowsCut(const pb::Head& head, const pb::LogCut& cut);
 Status MakeUnfencedHeadError(LogId log, uint64_t seal_position);
 
 Status MakeLostSegmentError(LogId log, uint64_t sequence);
+bool IsLostSegmentError(const Status& status);
 
 // Returns the error for a slot of which a restored process has left two versions (S29). It is
 // transient, since that process withdraws its version if it still runs.

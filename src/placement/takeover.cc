@@ -405,6 +405,10 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
   }
   const uint64_t term = GetCurrentTerm(binding_.value).term() + 1;
   const std::string previous_address = binding_.value.peer_address();
+  uint64_t previous_end_position = release_position_.value_or(0);
+  if (!release_position_ && loader_.binding().exists()) {
+    previous_end_position = loader_.GetCurrentView().end_position;
+  }
   const auto add_term = [&](pb::Binding& binding) {
     if (GetCurrentTerm(binding).term() + 1 != term) {
       return false;
@@ -412,6 +416,7 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
     pb::Binding::Term& added = *binding.add_terms();
     added.set_term(term);
     added.set_log_id(session_->log().value);
+    added.set_previous_end_position(previous_end_position);
     binding.set_peer_address(own_address_);
     return true;
   };

@@ -64,9 +64,56 @@ Task<Status> UnhideNamespace(NodeCore& node, std::string name, Duration timeout,
   co_return Status();
 }
 
+// Deletes `name` again if it is deleted and has no marker. The first mutation is refused if a
+// caller has created the namespace meanwhile.
+Task<Status> HideNamespace(NodeCore& node, std::string name, Duration timeout,
+                           std::vector<RepairAction>& actions) {
+  const TimePoint deadline = node.components().runtime.GetTime() + timeout;
+  DEED_CO_ASSIGN_OR_RETURN(
+      const pb::Properties stored,
+      co_await node.components().sharded_reader.ReadProperties(name, deadline));
+  if (!stored.is_deleted()) {
+    co_return Status();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const PartPage page,
+                           co_await node.ListParts(name, {.limit = 1}, deadline));
+  if (!page.parts.empty()) {
+    co_return Status();  // The operator decides on them.
+  }
+  DEED_CO_ASSIGN_OR_RETURN(
+      const Outcome outcome,
+      co_await node.Commit({.mutations = {SetProperties{name, {}}, DeleteNamespace{name}},
+                            .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)}));
+  if (outcome.kind == OutcomeKind::kCommitted) {
+    actions.push_back({GetBindingKey(kDeletionNamespace),
+                       fmt::format("add the deletion marker of namespace {}", QuoteText(name))});
+  } else if (outcome.kind != OutcomeKind::kRefused || outcome.reason != Reason::kAlreadyExists) {
+    co_return MakeError(StatusCode::kUnavailable,
+                        "the deletion marker of namespace {} is {}: {}; repeat the repair",
+                        QuoteText(name), GetOutcomeName(outcome.kind), outcome.message);
+  }
+  co_return Status();
+}
+
+Task<Status> HideNamespaces(NodeCore& node, Duration timeout, std::vector<RepairAction>& actions) {
+  Runtime& runtime = node.components().runtime;
+  ListOptions options{.limit = kMaxListLimit};
+  for (bool is_truncated = true; is_truncated;) {
+    DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
+                             co_await node.ListNamespaces(options, runtime.GetTime() + timeout));
+    const std::vector<std::string>& names = page.namespace_names;
+    DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
+        runtime, names.size(), kMaxMarkerChecksInFlight,
+        [&](size_t index) { return HideNamespace(node, names[index], timeout, actions); }));
+    is_truncated = page.is_truncated;
+    options.start_after = names.empty() ? options.start_after : names.back();
+  }
+  co_return Status();
+}
+
 }  // namespace
 
-Task<Result<std::vector<RepairAction>>> UnhideNamespaces(NodeCore& node, Duration timeout) {
+Task<Result<std::vector<RepairAction>>> RepairDeletionMarkers(NodeCore& node, Duration timeout) {
   Runtime& runtime = node.components().runtime;
   timeout = std::max<Duration>(timeout, kDefaultTimeout);  // It may include a takeover.
   std::vector<RepairAction> actions;
@@ -83,6 +130,7 @@ Task<Result<std::vector<RepairAction>>> UnhideNamespaces(NodeCore& node, Duratio
     is_truncated = page.is_truncated;
     options.start_after = page.parts.empty() ? options.start_after : page.parts.back().name;
   }
+  DEED_CO_RETURN_IF_ERROR(co_await HideNamespaces(node, timeout, actions));
   co_return actions;
 }
 

@@ -1,5 +1,6 @@
 // A repair that divides a deletion, a rename or an exchange can leave the deletion marker of a
-// namespace that is not deleted. Listings omit such a namespace (S144).
+// namespace that is not deleted. Listings omit such a namespace (S144). It can also leave a deleted
+// namespace without a marker, which listings then show.
 #pragma once
 
 #include <vector>
@@ -10,8 +11,8 @@
 
 namespace deed {
 
-// Removes the marker of each such namespace that has parts or properties, and returns an action for
-// each. Its properties get a new version, and are empty if it had none.
-Task<Result<std::vector<RepairAction>>> UnhideNamespaces(NodeCore& node, Duration timeout);
+// Removes the marker of each namespace that has parts or properties, which get a new version, and
+// are empty if it had none. Adds the missing markers. Returns an action for each.
+Task<Result<std::vector<RepairAction>>> RepairDeletionMarkers(NodeCore& node, Duration timeout);
 
 }  // namespace deed

@@ -4,10 +4,13 @@
 #include <functional>
 #include <map>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "catalog/internal_parts.h"
+#include "catalog/purge_plan.h"
 #include "catalog/receipt_run.h"
+#include "catalog/run_inheritance.h"
 #include "catalog/view_parts.h"
 #include "format/shard_name.h"
 #include "fsck/fsck_data.h"
@@ -15,6 +18,7 @@
 #include "node/node_components.h"
 #include "node/node_core.h"
 #include "repair/loss_lists.h"
+#include "repair/part_ledger.h"
 #include "replica/receipt_reader.h"
 
 namespace deed {
@@ -153,30 +157,130 @@ class ShardDiscarder {
       }
       co_return Status();
     }
-    BlockSet blocks;
-    PartPointer part = leader->state().FindPart(name, blocks);
-    while (!blocks.is_complete()) {
-      DEED_CO_RETURN_IF_ERROR(
-          co_await session_->ReadMissingBlocks(*leader, blocks, context_.GetDeadline()));
-      DEED_CO_ASSIGN_OR_RETURN(leader, co_await AcquireShard());
-      part = leader->state().FindPart(name, blocks);
+    DEED_CO_RETURN_IF_ERROR(co_await PurgeDroppedPart(RetainedName::Parse(name)));
+    const auto find_retained = [&](const PartTable& table, BlockSet& blocks) {
+      return table.Find(name, blocks);
+    };
+    DEED_CO_ASSIGN_OR_RETURN(PartPointer part, co_await FindPart(find_retained, leader));
+    if (part != nullptr) {  // Once it is removed, no check finds the copies in these runs.
+      DEED_CO_RETURN_IF_ERROR(co_await HideInSources(leader->state().part_table(), part));
+      DEED_CO_ASSIGN_OR_RETURN(part, co_await FindPart(find_retained, leader));
     }
     if (part == nullptr) {
       co_return Status();
     }
     Change change = leader->CreateChange();
     change.header.set_is_relocation(true);
-    VisitViews(leader->state().part_table(), [&](const PartPointer& stored, const pb::View& view) {
-      if (!view.has_drop() && view.position().index() >= part->GetFields().GetBoundIndex() &&
-          view.position().index() < RetainedName::Parse(name).removal_position) {
-        change.removed.push_back(stored);
-        change.added.push_back(ReplaceViewRevision(view, session_->log()));
-      }
-    });
+    ReviseViews(leader->state().part_table(), part->GetFields().GetBoundIndex(),
+                RetainedName::Parse(name).removal_position, change);
     change.removed.push_back(part);
     position_ = session_->Append({.changes = {std::move(change)}});
     ListDiscarded(problems);
     co_return Status();
+  }
+
+  // Returns the result of `find` for the current state of `leader`, which it sets, and which can
+  // append.
+  Task<Result<PartPointer>> FindPart(std::function<PartPointer(const PartTable&, BlockSet&)> find,
+                                     ShardLeaderPointer& leader) {
+    for (BlockSet blocks;;) {
+      DEED_CO_ASSIGN_OR_RETURN(leader, co_await AcquireShard());
+      if (PartPointer part = find(leader->state().part_table(), blocks); blocks.is_complete()) {
+        co_return part;
+      }
+      DEED_CO_RETURN_IF_ERROR(
+          co_await session_->ReadMissingBlocks(*leader, blocks, context_.GetDeadline()));
+    }
+  }
+
+  // Gives a new revision to the views from `min_index` to before `end_index`.
+  void ReviseViews(const PartTable& table, uint64_t min_index, uint64_t end_index, Change& change) {
+    VisitViews(table, [&](const PartPointer& stored, const pb::View& view) {
+      if (!view.has_drop() && view.position().index() >= min_index &&
+          view.position().index() < end_index) {
+        change.removed.push_back(stored);
+        change.added.push_back(ReplaceViewRevision(view, session_->log()));
+      }
+    });
+  }
+
+  // The purge makes the retained part, under whose name the check has reported the dropped one.
+  Task<Status> PurgeDroppedPart(RetainedName retained) {
+    const auto find_dropped = [&](const PartTable& table, BlockSet& blocks) {
+      return table.FindDropped(retained.name, blocks);
+    };
+    ShardLeaderPointer leader;
+    DEED_CO_ASSIGN_OR_RETURN(const PartPointer part, co_await FindPart(find_dropped, leader));
+    const PartTable& table = leader->state().part_table();
+    if (part != nullptr && table.FindDropPosition(*part) == retained.removal_position) {
+      Change change = leader->CreateChange();
+      MarkAsPurge(*table.FindDrop(*part), change.header);
+      change.removed.push_back(part);
+      position_ = session_->Append({.changes = {std::move(change)}});
+    }
+    co_return Status();
+  }
+
+  // S117: the views of the shards from which `table` has inherited runs list `lost` from their
+  // former runs, which hold no reference to its bytes.
+  Task<Status> HideInSources(const PartTable& table, PartPointer lost) {
+    std::set<std::string> visited_shards;
+    std::set<std::string> sources;
+    const auto add_sources = [&](const PartTable& heir) {
+      VisitViews(heir, [&](const PartPointer& /*part*/, const pb::View& view) {
+        sources.insert(view.inheritance().source_shards().begin(),
+                       view.inheritance().source_shards().end());
+      });
+    };
+    add_sources(table);
+    while (!sources.empty()) {
+      const std::string shard = sources.extract(sources.begin()).value();
+      if (visited_shards.insert(shard).second) {
+        ShardDiscarder source(repair_, node_, shard);
+        DEED_CO_ASSIGN_OR_RETURN(const PartTable source_table,
+                                 co_await source.HideInFormerRuns(*lost));
+        add_sources(source_table);
+      }
+    }
+    co_return Status();
+  }
+
+  // `lost` is a retained part. Returns the table of the shard.
+  Task<Result<PartTable>> HideInFormerRuns(const SerializedPart& lost) {
+    const std::string name(RetainedName::Parse(lost.name()).name);
+    PartPointer control_part;
+    pb::FormerRuns former;
+    const auto find_former = [&](const PartTable& table, BlockSet& blocks) -> PartPointer {
+      for (auto entry = table.map().lower_bound(kFormerRunsPrefix);
+           entry != table.map().end() && entry->second->name().starts_with(kFormerRunsPrefix);
+           ++entry) {
+        ParseControlPart(*(control_part = entry->second), former);
+        if (PartPointer part = LoadRunSet(former.run_set()).Find(name, blocks);
+            part != nullptr && GetPartIdentity(*part, name) == GetPartIdentity(lost, name)) {
+          return part;
+        }
+      }
+      return nullptr;
+    };
+    ShardLeaderPointer leader;
+    while (true) {
+      DEED_CO_ASSIGN_OR_RETURN(const PartPointer part, co_await FindPart(find_former, leader));
+      if (part == nullptr) {
+        break;
+      }
+      *former.mutable_run_set()->add_shadows() = Shadow::Describe(*part).Encode(name);
+      Change change = leader->CreateChange();
+      change.header.set_is_relocation(true);
+      change.removed.push_back(control_part);
+      change.added.push_back(CreateControlPart(control_part->name(), former, former.run_set()));
+      ReviseViews(leader->state().part_table(), part->GetFields().GetBoundIndex(),
+                  former.position(), change);
+      position_ = session_->Append({.changes = {std::move(change)}});
+    }
+    const PartTable table = leader->state().part_table();
+    DEED_CO_RETURN_IF_ERROR(
+        co_await session_->writer().WaitUntilEffective(position_, context_.GetDeadline()));
+    co_return table;
   }
 
   // S14: an operation whose receipt such a run may have held stays unresolved.

@@ -15,6 +15,7 @@
 #include "format/keys.h"
 #include "format/shard_name.h"
 #include "fsck/fsck_survey.h"
+#include "pool/generation_marker.h"
 #include "replica/replica_loader.h"
 
 namespace deed {
@@ -554,9 +555,7 @@ Status MoveRepair::RemoveMisplacedParts(const std::string& shard) {
     } else if (owner == shard) {
       continue;
     } else if (!damaged_shards_.contains(owner)) {
-      if (FindState(owner) != nullptr && FindState(owner)->last_index() >= bound_index) {
-        ledger_.AccountForPart(*part);
-      }
+      // ListUnaccountedParts searches that shard.
     } else if (salvaged_generations_.at(owner) > salvaged_generations_.at(shard) &&
                damaged_shards_.at(owner)->exact_index >= bound_index) {
       ledger_.AccountForPart(*part);
@@ -687,8 +686,13 @@ Task<Result<std::vector<UnboundPart>>> MoveRepair::CompleteMoves(SharedTransacti
   for (const std::string& shard : std::views::keys(intact_shards_)) {
     DEED_CO_RETURN_IF_ERROR(co_await AddShownFormerRuns(shard));
   }
-  for (ShardMapRepair& map : std::views::values(maps_)) {
-    map.SkipLostGenerations();
+  for (auto& [namespace_name, map] : maps_) {
+    if (map.MayHaveLostGenerations()) {
+      DEED_CO_ASSIGN_OR_RETURN(const uint32_t generation,
+                               co_await FindNewestMarkedGeneration(context_.pool, namespace_name,
+                                                                   context_.fsck.timeout));
+      map.SkipLostGenerations(generation);
+    }
   }
   for (const auto& [shard, salvage] : damaged_shards_) {
     DEED_CO_RETURN_IF_ERROR(
@@ -696,6 +700,16 @@ Task<Result<std::vector<UnboundPart>>> MoveRepair::CompleteMoves(SharedTransacti
     DEED_CO_RETURN_IF_ERROR(CheckShard(shard));
   }
   co_return co_await ListUnaccountedParts();
+}
+
+Task<Status> MoveRepair::MarkSkippedGenerations() {
+  for (const auto& [namespace_name, map] : maps_) {
+    if (map.MayHaveLostGenerations()) {
+      DEED_CO_RETURN_IF_ERROR(co_await CreateGenerationMarker(
+          context_.pool, namespace_name, GetCurrentGeneration(map.map()), context_.GetDeadline()));
+    }
+  }
+  co_return Status();
 }
 
 void MoveRepair::AddCommittedMove(const MoveTry& move) {

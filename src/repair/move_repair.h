@@ -36,6 +36,9 @@ class MoveRepair {
   // the parts that no shard has afterwards, although no intact record has removed them.
   Task<Result<std::vector<UnboundPart>>> CompleteMoves(SharedTransactions& transactions);
 
+  // Follows CompleteMoves, and precedes the first write of a salvage.
+  Task<Status> MarkSkippedGenerations();
+
  private:
   struct IntactShard {
     NamespaceState state;

@@ -104,6 +104,11 @@ class NamespaceRepair {
     DEED_CO_ASSIGN_OR_RETURN(const Cut cut, co_await ReadCurrentCut(context_.fsck, {}));
     TracedCounts counts;
     DEED_CO_ASSIGN_OR_RETURN(trace_, co_await TraceReferences(context_.fsck, cut, counts));
+    for (const LogId id : std::views::keys(context_.fsck.min_end_positions)) {
+      if (trace_.logs_of_unreadable_namespaces.contains(id)) {  // A new seal may hide its gap.
+        trace_.unreadable_logs.insert(id);
+      }
+    }
     trace_.unreadable_namespaces.insert(progress_.shards_with_lost_runs.begin(),
                                         progress_.shards_with_lost_runs.end());
     co_return Status();
@@ -414,6 +419,9 @@ class NamespaceRepair {
         (GetNamespaceOfShard(name) == kLostNamespace ? lost_namespace_moves : moves)
             .push_back({plan.diagnosis, std::move(plan.salvage)});
       }
+    }
+    if (moves_ && is_complete_ && !context_.options.is_dry_run) {
+      DEED_CO_RETURN_IF_ERROR(co_await moves_->MarkSkippedGenerations());
     }
     // S108: the copies precede the discard, after which no repair finds the transactions again.
     DEED_CO_RETURN_IF_ERROR(co_await ExecuteMoves(std::move(lost_namespace_moves)));

@@ -12,7 +12,10 @@
 
 namespace deed {
 
-// It identifies a part by what no move changes, so the namespace and the version may differ.
+// Returns what no move changes of `part`, whose visible name is `name`. Its namespace and its
+// version may change.
+std::string GetPartIdentity(const SerializedPart& part, std::string_view name);
+
 class PartLedger {
  public:
   void AddShownPart(std::string_view namespace_name, PartPointer part);

@@ -35,6 +35,7 @@ namespace {
 constexpr size_t kMaxListedLossCount = 1'000'000;
 // A caller can rename or clone a lost part between a check and the removals.
 constexpr int kMaxDiscardRoundCount = 4;
+constexpr int kMaxRepairRoundCount = 4;
 
 // Returns true for damage to the payload of a segment, a pack or a blob, or after it.
 bool IsDataProblem(const FsckProblem& problem) {
@@ -188,6 +189,17 @@ Task<Result<bool>> RepairProblems(RepairContext& context, const FsckReport& chec
   co_return co_await RepairNamespaces(context, std::move(shards_with_lost_runs));
 }
 
+// Returns true if `check` has damage outside file data that `treated_keys` lacks, and adds it.
+bool AddNewDamage(const FsckReport& check, std::set<std::string>& treated_keys) {
+  const size_t previous_count = treated_keys.size();
+  for (const FsckProblem& problem : check.problems) {
+    if (!IsDataProblem(problem)) {
+      treated_keys.insert(problem.object_key);
+    }
+  }
+  return treated_keys.size() > previous_count;
+}
+
 // Replaces the remaining problems of `report` by those of `check`.
 void SetRemainingProblems(FsckReport check, RepairReport& report) {
   // RepairTrailers has repaired these.
@@ -237,8 +249,8 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
   DEED_CO_ASSIGN_OR_RETURN(const pb::Pool settings,
                            co_await OpenOrRestorePool(pool, options, report, timeout));
   const uint32_t shard_count = settings.member_shard_count();
-  FsckOptions fsck_options{.on_progress = options.on_progress,
-                           .max_listed_problem_count = kMaxListedLossCount};
+  const FsckOptions fsck_options{.on_progress = options.on_progress,
+                                 .max_listed_problem_count = kMaxListedLossCount};
   const RepairChecks checks{.treats_forks_as_damage = true};
   FsckContext fsck{pool, shard_count, fsck_options, timeout, checks};
   RepairContext context{pool, settings, options, fsck, report};
@@ -260,18 +272,24 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
     DEED_CO_ASSIGN_OR_RETURN(check,
                              co_await CheckPool(pool, shard_count, data_options, timeout, checks));
   }
-  const bool needs_repair = !std::ranges::all_of(check.problems, IsDataProblem);
-  if (needs_repair) {
+  // The check after the actions may find further damage, such as a corrupt copy in a namespace that
+  // was unreadable before.
+  std::set<std::string> treated_keys;
+  for (int round = 0; round < kMaxRepairRoundCount && AddNewDamage(check, treated_keys); ++round) {
     DEED_CO_ASSIGN_OR_RETURN(const bool rebuilds_index, co_await RepairProblems(context, check));
     if (rebuilds_index) {
       report.actions.push_back({kCollectorStateKey, "rebuild the collector's index"});
-      fsck_options.rebuild_index = !options.is_dry_run;
     }
-  }
-  if (needs_repair && (options.verify_data || !options.is_dry_run)) {
-    fsck_options.verify_data = options.verify_data;
-    DEED_CO_ASSIGN_OR_RETURN(check,
-                             co_await CheckPool(pool, shard_count, fsck_options, timeout, checks));
+    if (options.verify_data || !options.is_dry_run) {
+      FsckOptions final_options = fsck_options;
+      final_options.rebuild_index = rebuilds_index && !options.is_dry_run;
+      final_options.verify_data = options.verify_data;
+      DEED_CO_ASSIGN_OR_RETURN(
+          check, co_await CheckPool(pool, shard_count, final_options, timeout, checks));
+    }
+    if (options.is_dry_run || (!report.losses.empty() && !options.discards_lost)) {
+      break;
+    }
   }
   DEED_CO_RETURN_IF_ERROR(co_await RepairTrailers(context, check));
   if (lost_data != nullptr) {

@@ -10,6 +10,7 @@
 #include "catalog/internal_parts.h"
 #include "catalog/version.h"
 #include "format/keys.h"
+#include "fsck/dropped_parts.h"
 #include "fsck/fsck_objects.h"
 #include "repair/catalog_repair.h"
 #include "replica/marker_snapshot.h"
@@ -325,6 +326,7 @@ Task<Result<std::vector<RepairLoss>>> FindLostParts(FsckContext& context,
   const auto check_parts = [&](std::vector<PartPointer> batch) -> Task<Status> {
     std::vector<pb::Part> parts;
     StoredSizes new_sizes;
+    batch = RetainDroppedParts(replica.state().part_table(), std::move(batch));
     std::erase_if(batch, [](const PartPointer& part) { return IsControlName(part->name()); });
     for (const PartPointer& part : batch) {
       for (const pb::Span& span : parts.emplace_back(part->Decode()).content().spans()) {
@@ -347,7 +349,8 @@ Task<Result<std::vector<RepairLoss>>> FindLostParts(FsckContext& context,
     co_return Status();
   };
   DEED_CO_RETURN_IF_ERROR(co_await context.catalog.ScanParts(
-      replica.state().part_table(), {.includes_internal = true}, check_parts, kNoDeadline));
+      replica.state().part_table(), {.includes_dropped = true, .includes_internal = true},
+      check_parts, kNoDeadline));
   co_return losses;
 }
 

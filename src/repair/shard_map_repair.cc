@@ -7,30 +7,21 @@
 #include "catalog/shard_control.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
+#include "pool/generation_marker.h"
 
 namespace deed {
 
 namespace {
 
-constexpr int kSkippedGenerationCount = 1024;
-
-// S44: the root and all shards of `map` take part in the next generation.
-bool MayHaveLostGenerations(const pb::ShardMap& map, const std::set<uint32_t>& damaged_numbers) {
-  return damaged_numbers.contains(0) && damaged_numbers.size() > 1 &&
-         std::ranges::all_of(GetShardNumbers(map, GetCurrentGeneration(map)),
-                             [&](uint32_t number) { return damaged_numbers.contains(number); });
-}
-
-// Running nodes may have cached the lost generations, and accept only a later one. The division of
-// the names stays the same.
-void SkipGenerations(pb::ShardMap& map) {
+// The division of the names stays the same.
+void SkipGenerations(uint32_t new_generation, pb::ShardMap& map) {
   const uint32_t generation = GetCurrentGeneration(map);
   pb::ShardMap::Generation current;
   if (generation > 0) {
     current = *map.generations().rbegin();
   }
   current.set_shard_count(GetShardCount(map, generation));
-  for (int count = 1; count < kSkippedGenerationCount; ++count) {
+  while (GetCurrentGeneration(map) + 1 < new_generation) {
     map.add_generations()->set_shard_count(current.shard_count());
   }
   *map.add_generations() = std::move(current);
@@ -64,10 +55,18 @@ void ShardMapRepair::AddProperties(const pb::Properties& properties) {
   }
 }
 
-void ShardMapRepair::SkipLostGenerations() {
-  if (MayHaveLostGenerations(map_, damaged_numbers_)) {
-    SkipGenerations(map_);
-  }
+// S44: the root and all shards of a generation take part in the next one.
+bool ShardMapRepair::MayHaveLostGenerations() const {
+  return damaged_numbers_.contains(0) && damaged_numbers_.size() > 1 &&
+         std::ranges::all_of(GetShardNumbers(map_, GetCurrentGeneration(map_)),
+                             [this](uint32_t number) { return damaged_numbers_.contains(number); });
+}
+
+// Format version 4 wrote no markers, so the result is also a whole interval above the known map.
+void ShardMapRepair::SkipLostGenerations(uint32_t marked_generation) {
+  const uint32_t known_generation =
+      std::max(marked_generation, GetCurrentGeneration(map_)) + kGenerationsPerMarker - 1;
+  SkipGenerations((known_generation / kGenerationsPerMarker + 1) * kGenerationsPerMarker, map_);
 }
 
 Status ShardMapRepair::RestoreMap(ShardReplica& replica) const {

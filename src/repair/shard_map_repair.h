@@ -16,8 +16,10 @@ class ShardMapRepair {
   void AddMap(const pb::ShardMap& map);
   void AddProperties(const pb::Properties& properties);
 
-  // Follows the last input. Makes the map replace any lost one that a running node has cached.
-  void SkipLostGenerations();
+  // These follow the last input. The second makes the map replace any lost one that a running node
+  // has cached. Its generation then needs a marker.
+  bool MayHaveLostGenerations() const;
+  void SkipLostGenerations(uint32_t marked_generation);
 
   // Gives `replica` the map and the properties, and a version index above those of all shards.
   Status RestoreMap(ShardReplica& replica) const;

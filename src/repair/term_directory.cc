@@ -24,7 +24,11 @@ Task<Result<pb::Binding>> FindStoredBinding(FsckContext& context, std::string na
 }
 
 Task<Status> TermDirectory::ScanLogs() {
-  for (const auto& [id, log] : context_.survey.logs) {
+  for (auto& [id, log] : context_.survey.logs) {
+    // S30: a load may have had evidence that the survey lacks, such as a binding or a slow mirror.
+    if (context_.min_end_positions.contains(id) && !log.IsRetired()) {
+      log.min_end_position = std::max(log.min_end_position, context_.min_end_positions.at(id));
+    }
     if (!log.IsRetired() || !log.checkpoint_numbers.empty()) {
       logs_.try_emplace(id, context_, id, log);
     }

@@ -9,6 +9,7 @@
 #include "attempt/store_controller.h"
 #include "base/names.h"
 #include "log/checkpoint.h"
+#include "log/log_evidence.h"
 #include "replica/marker_snapshot.h"
 #include "runtime/combinators.h"
 
@@ -180,14 +181,22 @@ Task<Status> ReplicaLoader::Load(ShardReplica& replica, TimePoint deadline) {
   auto view = has_snapshot ? std::prev(newest.base()) : views.begin();
   for (; view != views.end(); ++view) {
     DEED_CO_RETURN_IF_ERROR(co_await LoadTerm(replica, view->first, *view->second, deadline));
-    if (std::next(view) != views.end() && !replica.is_released() && !view->second->is_sealed) {
-      const auto index = static_cast<int>(view->first - GetOldestTermNumber(binding_.value));
-      const LogView& log = *view->second;
+    if (std::next(view) == views.end() || replica.is_released()) {
+      continue;
+    }
+    const auto index = static_cast<int>(view->first - GetOldestTermNumber(binding_.value));
+    const LogId log_id{binding_.value.terms(index).log_id()};
+    const LogView& log = *view->second;
+    // S30: the takeover of another namespace may have sealed the log again, at a lost segment.
+    if (log.end_position < binding_.value.terms(index + 1).previous_end_position()) {
+      co_return MakeLostSegmentError(log_id, log.end_position);
+    }
+    if (!log.is_sealed) {
       const uint64_t slot = log.empty_slots.empty() ? log.end_position : log.empty_slots.front();
       co_return MakeError(
           StatusCode::kCorrupt,
           "{}: the release or the seal that ended term {} is missing from the store",
-          ObjectId::ForSegment({binding_.value.terms(index).log_id()}, slot).ToKey(), view->first);
+          ObjectId::ForSegment(log_id, slot).ToKey(), view->first);
     }
   }
   co_return Status();

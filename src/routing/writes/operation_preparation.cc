@@ -137,7 +137,7 @@ Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, T
       GetNamespacesWithNewProperties(operation).contains(name)) {
     return Need::kIntents;
   }
-  // A repair requires a marker in order to make the try remove it; see UnhideNamespaces.
+  // A repair requires a marker in order to make the try remove it; see RepairDeletionMarkers.
   if (name == kDeletionNamespace && !GetNamespacesWithNewProperties(operation).empty()) {
     return Need::kIntents;
   }
