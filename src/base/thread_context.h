@@ -18,7 +18,7 @@ T& GetThreadContext() {
   if (context == nullptr) {
     context = new T();
     abi::__cxa_thread_atexit([](void*) { delete std::exchange(context, nullptr); }, nullptr,
-                             &__dso_handle);
+                             static_cast<void*>(&__dso_handle));
   }
   return *context;
 }
