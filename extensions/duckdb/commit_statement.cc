@@ -5,6 +5,8 @@
 
 #include "duckdb/execution/operator/helper/physical_transaction.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
+#include "duckdb/parser/parser.hpp"
+#include "duckdb/parser/statement/transaction_statement.hpp"
 #include "duckdb/planner/operator/logical_extension_operator.hpp"
 #include "duckdb/planner/operator/logical_simple.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
@@ -60,6 +62,17 @@ void ReplaceCommitOperator(OptimizerExtensionInput& /*input*/, unique_ptr<Logica
       plan->Cast<LogicalSimple>().info->Cast<TransactionInfo>().type == TransactionType::COMMIT) {
     plan = make_uniq<LogicalCommit>();
   }
+}
+
+bool IsRunningCommit(ClientContext& context, const Transaction& transaction) {
+  if (transaction.active_query == MAXIMUM_QUERY_ID) {
+    return false;
+  }
+  Parser parser;
+  parser.ParseQuery(context.GetCurrentQuery());
+  return parser.statements.size() == 1 &&
+         parser.statements[0]->type == StatementType::TRANSACTION_STATEMENT &&
+         parser.statements[0]->Cast<TransactionStatement>().info->type == TransactionType::COMMIT;
 }
 
 void ThrowFailedTransaction() {

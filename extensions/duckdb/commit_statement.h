@@ -2,6 +2,7 @@
 #pragma once
 
 #include "duckdb/optimizer/optimizer_extension.hpp"
+#include "duckdb/transaction/transaction.hpp"
 
 namespace duckdb::deedstore {
 
@@ -9,6 +10,10 @@ namespace duckdb::deedstore {
 // commit. It also reports success if it rolls back a failed transaction. This optimizer rule
 // replaces it.
 void ReplaceCommitOperator(OptimizerExtensionInput& input, unique_ptr<LogicalOperator>& plan);
+
+// Returns true while the connection runs a COMMIT statement. Without the optimizer, that has
+// DuckDB's own operator.
+bool IsRunningCommit(ClientContext& context, const Transaction& transaction);
 
 [[noreturn]] void ThrowFailedTransaction();
 

@@ -30,6 +30,7 @@ PoolCatalog::PoolCatalog(AttachedDatabase& database, const AttachSettings& setti
       pool_(settings.node, settings.timeout) {
   CreateSchemaInfo info;
   info.schema = DEFAULT_SCHEMA;
+  info.internal = true;  // Otherwise EXPORT DATABASE writes a CREATE SCHEMA for it.
   schema_ = std::make_unique<SchemaEntry>(*this, info);
   if (!settings.merges_in_background) {
     return;

@@ -316,6 +316,13 @@ void SqlTransaction::FinishAppenderFlush() {
   }
 }
 
+void SqlTransaction::Rollback() {
+  const bool has_writes = !IsReadOnly() || HasUnfinishedAppenderFlush();
+  if (has_writes && IsRunningCommit(client_, *this)) {
+    ThrowFailedTransaction();
+  }
+}
+
 void SqlTransaction::Commit() {
   const std::lock_guard lock(mutex_);
   if (HasUnfinishedAppenderFlush()) {

@@ -62,6 +62,8 @@ class SqlTransaction : public Transaction {
 
   // Throws unless the commit is proven.
   void Commit();
+  // Throws if it is the effect of a COMMIT statement, which would otherwise report success.
+  void Rollback();
 
  private:
   struct TableState {

@@ -42,7 +42,9 @@ class SqlTransactionManager : public TransactionManager {
     }
   }
 
-  void RollbackTransaction(Transaction& transaction) override { ExtractTransaction(transaction); }
+  void RollbackTransaction(Transaction& transaction) override {
+    ExtractTransaction(transaction)->Rollback();
+  }
 
   // Merges each table until a plan is empty. The bound on the merges ends it under constant
   // inserts.

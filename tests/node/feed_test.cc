@@ -105,6 +105,21 @@ TEST_F(FeedTest, ContinuesAcrossSplitAndJoin) {
   EXPECT_GT(GetCounter("shard.joins"), 0);
 }
 
+TEST_F(FeedTest, PageIsInCommitOrderOnlyWithoutASplit) {
+  cluster.default_config().options.max_shard_count = 3;
+  cluster.default_config().options.split_load = 50;
+  StartNodes(3);
+  const auto is_in_commit_order = [&](const std::string& name) {
+    const std::string revision = ListPage(*nodes[0])->revision;
+    EXPECT_THAT(Publish(*nodes[0], "t", name), IsCommitted());
+    return nodes[1]->Run(nodes[1]->core().ReadChanges({"t", revision}))->is_in_commit_order;
+  };
+  EXPECT_TRUE(is_in_commit_order("before"));
+  RunLoad(5s);
+  ASSERT_GT(GetCounter("shard.splits"), 0);
+  EXPECT_FALSE(is_in_commit_order("after"));
+}
+
 TEST_F(FeedTest, RevisionExpiresOnlyIfItsNextChangeIsOlderThanTheRetentionPeriod) {
   cluster.default_config().options.collector.retention = 5s;
   StartNodes(2);

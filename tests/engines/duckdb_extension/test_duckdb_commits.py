@@ -39,11 +39,13 @@ def test_conflict_keeps_the_temporary_tables(process, attach, table):
     assert process.run_sql(f"{move_sql}; COMMIT; SELECT id FROM t UNION ALL FROM staging") == [[1]]
 
 
-def test_commit_of_a_failed_transaction_fails(process):
+@pytest.mark.parametrize("pragma", ["enable_optimizer", "disable_optimizer"])
+def test_commit_of_a_failed_transaction_fails(process, pragma):
+    process.run_sql(f"PRAGMA {pragma}; BEGIN; INSERT INTO t VALUES (0); ROLLBACK")
     with pytest.raises(SqlError, match="NOT NULL"):
         process.run_sql("BEGIN; INSERT INTO t VALUES (1); INSERT INTO t VALUES (NULL)")
     with pytest.raises(SqlError, match="Nothing was committed"):
-        process.run_sql("COMMIT")
+        process.run_sql("COMMIT; SELECT 1")
     assert process.run_sql("FROM t") == []
 
 

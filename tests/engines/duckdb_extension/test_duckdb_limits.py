@@ -35,3 +35,9 @@ def test_cache_directory_may_start_with_a_tilde(attach, tmp_path):
     process.run_sql(f"SET home_directory = '{tmp_path}'; USE memory; DETACH db")
     process.attach_pool("CACHE_DIRECTORY '~/cache'")
     assert (tmp_path / "cache").is_dir()
+
+
+def test_export_can_be_imported(attach, tmp_path):
+    process = attach()
+    process.run_sql(f"CREATE TABLE t AS SELECT 1 AS id; EXPORT DATABASE '{tmp_path}/export'")
+    assert process.run_sql(f"DROP TABLE t; IMPORT DATABASE '{tmp_path}/export'; FROM t") == [[1]]
