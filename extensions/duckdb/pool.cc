@@ -87,7 +87,7 @@ std::shared_ptr<const StoredTable> Pool::ReadTable(ClientContext& context,
 
 Pool::TableResult Pool::DecodeTable(ClientContext& context, const std::string& namespace_name,
                                     deed::Result<deed::VersionedProperties> result) {
-  const std::shared_ptr<const StoredTable> no_table;
+  std::shared_ptr<const StoredTable> no_table;
   if (result.code() == deed::StatusCode::kNotFound) {
     return no_table;
   }

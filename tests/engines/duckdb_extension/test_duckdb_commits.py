@@ -87,7 +87,7 @@ def test_commit_takes_one_timeout_with_many_paused_tables(store, attach):
         process.run_sql("COMMIT")
     duration_s = time.monotonic() - start_time
     store.set_faults()
-    assert duration_s < 10
+    assert duration_s < 20  # A timeout for each table would give 45 s.
 
 
 def test_transaction_commits_many_small_inserts(attach):

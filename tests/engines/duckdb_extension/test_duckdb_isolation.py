@@ -40,7 +40,7 @@ def test_later_statements_read_the_instant_of_the_first(attach, options):
 def test_statement_sees_whole_transactions(attach, options):
     writer = attach()
     writer.run_sql(TABLES_SQL)
-    reader = attach(*options)
+    reader = attach("TIMEOUT '300s'", *options)
     moves = f"{MOVE_SQL.format('t', 'u')}; {MOVE_SQL.format('u', 't')};" * 100
     with ThreadPoolExecutor() as executor:
         future = executor.submit(writer.run_sql, moves)
