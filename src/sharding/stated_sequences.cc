@@ -3,10 +3,30 @@
 #include <algorithm>
 #include <map>
 
+#include "catalog/shard_map.h"
 #include "catalog/version.h"
 #include "format/shard_name.h"
 
 namespace deed {
+
+bool StatesSequence(const pb::Operation& operation, std::string_view namespace_name) {
+  return std::ranges::any_of(operation.mutations(), [&](const pb::Mutation& mutation) {
+    return mutation.sequence() > 0 && mutation.target_namespace() == namespace_name;
+  });
+}
+
+void AddSequenceShares(const std::string& namespace_name, const pb::ShardMap& map,
+                       ShareMap& shares) {
+  const std::string unused_name("\0q", 2);  // No part has it.
+  for (const uint32_t number : GetShardNumbers(map, GetCurrentGeneration(map))) {
+    if (const auto [entry, is_new] =
+            shares.try_emplace(ShardId(GetShardName(namespace_name, number)));
+        is_new) {
+      entry->second.lock.mutable_scope()->add_names(unused_name);
+      entry->second.lock.mutable_scope()->add_shared_names(unused_name);
+    }
+  }
+}
 
 std::set<std::string> StartStatedSequences(const pb::Operation& operation, const ShareMap& shares,
                                            PlannerInput& input) {

@@ -1,6 +1,4 @@
-// A snapshot copies the sequence of a part that its transaction has bound before any shard has
-// chosen the version of that part. So the coordinator chooses and states such sequences (S151). It
-// can, since it has locked all names of the source. Nothing here performs I/O.
+// The sequences that a transaction with two phases states (S151). Nothing here performs I/O.
 #pragma once
 
 #include <set>
@@ -12,6 +10,18 @@
 
 namespace deed {
 
+// Returns true if `operation` states the sequence of a part in that namespace. All its shards must
+// then take part, so that each assigns only higher ones afterwards.
+bool StatesSequence(const pb::Operation& operation, std::string_view namespace_name);
+
+// Gives each current shard of that namespace a share, whose lock excludes only those on all names.
+void AddSequenceShares(const std::string& namespace_name, const pb::ShardMap& map,
+                       ShareMap& shares);
+
+// A snapshot copies the sequence of a part that its transaction has bound before any shard has
+// chosen the version of that part. So the coordinator chooses such sequences, which it can since it
+// has locked all names of the source.
+//
 // Lets the planner continue the real version indexes of the locked sources of snapshots. Returns
 // their names.
 std::set<std::string> StartStatedSequences(const pb::Operation& operation, const ShareMap& shares,

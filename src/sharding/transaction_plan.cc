@@ -240,6 +240,9 @@ ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps) 
       shares[GetOwner(namespace_name, map, name)].lock.add_content_names(name);
     }
     if (whole.scope().prefixes().empty()) {
+      if (StatesSequence(operation, namespace_name)) {
+        AddSequenceShares(namespace_name, map, shares);
+      }
       continue;
     }
     is_bulk = true;

@@ -70,6 +70,21 @@ TEST_F(TwoPhasePlanTest, SnapshotsKeepTheSequencesOfThePartsOfTheirTransaction) 
   EXPECT_GT(Publish(*first_, "c", "8").parts.at(0).sequence, sequences.at("7"));
 }
 
+TEST_F(TwoPhasePlanTest, AStatedSequenceRaisesTheSequencesOfAllShards) {
+  {
+    const BackgroundLoad load(*first_, "table");
+    cluster_.scheduler().RunFor(10s);
+  }
+  ASSERT_GT(cluster_.GetCounters().at("shard.splits"), 0);
+  for (uint64_t index = 1; index <= 8; ++index) {  // Either shard gets some of these names.
+    Put copy = CreateEmptyPut("table", fmt::format("copy{}", index));
+    copy.sequence = index * 1'000'000'000;
+    ASSERT_THAT(Commit(*first_, {{copy}}), IsCommitted());
+    EXPECT_GT(Publish(*first_, "table", fmt::format("later{}", index)).parts.at(0).sequence,
+              copy.sequence);
+  }
+}
+
 TEST_F(TwoPhasePlanTest, AnExchangeGivesThePropertiesDifferentVersions) {
   ASSERT_THAT(Commit(*first_, {{SetProperties{"a", {}}, SetProperties{"b", {}}}}), IsCommitted());
   const Outcome outcome = Commit(*first_, {{ExchangeNamespaces{"a", "b"}}});

@@ -10,6 +10,7 @@
 #include "catalog/drop_history.h"
 #include "format/shard_name.h"
 #include "runtime/combinators.h"
+#include "sharding/stated_sequences.h"
 
 namespace deed {
 namespace {
@@ -146,7 +147,8 @@ Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, T
   bool is_blocked = shard->gate().IsPaused(now) || (is_across_namespaces && fence.IsActive(now));
   if (ShardControl& control = shard->control(); !control.IsPlain()) {
     const pb::ShardRequest::Lock lock = GetNamespaceLock(operation, name);
-    if (!control.OwnsScope(lock.scope())) {
+    if (!control.OwnsScope(lock.scope()) ||
+        (!control.IsSoleShard() && StatesSequence(operation, name))) {
       return Need::kIntents;
     }
     const bool is_locked = control.locks().FindOverlap(lock.scope(), IsGranted) != nullptr;
