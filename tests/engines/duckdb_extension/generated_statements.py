@@ -41,8 +41,10 @@ def convert_to_reference(sql):
     """
     if sql == MERGE_SQL or (sql.startswith("SET") and "TimeZone" not in sql):
         return None
-    # Their DELETE omits some rows of a join.
-    sql = re.sub(r"USING (.*) WHERE id = next_id", r"WHERE [id IN \1][1]", sql)
+    # Their DELETE and UPDATE omit some rows of a join.
+    sql = re.sub(
+        r"(?:USING|FROM) (\(SELECT id \+ 1 .*) WHERE id = next_id", r"WHERE [id IN \1][1]", sql
+    )
     return sql.replace("/*[*/", "[").replace("/*][1]*/", "][1]")
 
 
