@@ -16,17 +16,6 @@
 namespace deed {
 namespace {
 
-uint64_t CountManifestBytes(const Part& part) {
-  uint64_t size_bytes = part.locations->files.ByteSizeLong();
-  for (const pb::Span& span : part.locations->spans) {
-    size_bytes += span.ByteSizeLong();
-  }
-  for (const auto& [key, value] : part.attributes) {
-    size_bytes += key.size() + value.size();
-  }
-  return size_bytes;
-}
-
 uint64_t SumFileSizes(const Part& part) {
   uint64_t size_bytes = 0;
   for (const FileInfo& file : part.files) {
@@ -50,6 +39,17 @@ bool HasFile(const Part& part, const std::string& path) {
 }
 
 }  // namespace
+
+uint64_t CountManifestBytes(const Part& part) {
+  uint64_t size_bytes = part.locations->files.ByteSizeLong();
+  for (const pb::Span& span : part.locations->spans) {
+    size_bytes += span.ByteSizeLong();
+  }
+  for (const auto& [key, value] : part.attributes) {
+    size_bytes += key.size() + value.size();
+  }
+  return size_bytes;
+}
 
 StagingPipeline::StagingPipeline(const NodeClient& source, const NodeClient& destination,
                                  std::string process_id, PipelineOptions options,

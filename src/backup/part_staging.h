@@ -48,6 +48,9 @@ class StagingPipeline {
   PartPipeline pipeline_;  // Last, since its jobs use the other members.
 };
 
+// Returns what a clone of `part` copies.
+uint64_t CountManifestBytes(const Part& part);
+
 // Returns true if each part of `jobs` has its `staged`.
 bool AreAllStaged(std::span<const StagingJob> jobs);
 

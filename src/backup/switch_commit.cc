@@ -5,6 +5,8 @@
 #include <utility>
 #include <variant>
 
+#include "backup/parallel_jobs.h"
+#include "backup/part_staging.h"
 #include "base/errors.h"
 #include "routing/writes/operation_validation.h"
 #include "runtime/backoff.h"
@@ -13,6 +15,14 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxClonesPerCopyStep = 1000;
+constexpr uint64_t kMaxManifestBytesPerCopyStep = uint64_t{4} << 20;
+constexpr size_t kConcurrentCopyResolveCount = 16;
+
+struct CopiedPart {
+  std::string name;
+  uint64_t sequence = 0;
+  uint64_t manifest_bytes = 0;
+};
 
 // The manifests of a snapshot are valid, so this reason stands for the leader's memory limit.
 bool IsSnapshotTooLarge(const Outcome& outcome) {
@@ -117,22 +127,33 @@ Task<Status> CopyNamespace(const Destination& destination, Snapshot snapshot) {
   if (!IsSnapshotTooLarge(outcome)) {
     co_return RequireCommitted(outcome);
   }
-  std::vector<std::pair<std::string, uint64_t>> sequences;  // By name.
-  DEED_CO_RETURN_IF_ERROR(
-      co_await destination.pool().VisitParts(snapshot.namespace_name, {}, [&](PartInfo info) {
-        sequences.emplace_back(std::move(info.name), info.sequence);
-        return Status();
-      }));
+  const NodeClient& pool = destination.pool();
+  std::vector<CopiedPart> parts;
+  DEED_CO_RETURN_IF_ERROR(co_await pool.VisitParts(snapshot.namespace_name, {}, [&](PartInfo info) {
+    parts.push_back({std::move(info.name), info.sequence});
+    return Status();
+  }));
+  const auto measure_part = [&](size_t index) -> Task<Status> {
+    DEED_CO_ASSIGN_OR_RETURN(const auto part,
+                             co_await pool.FindPart(snapshot.namespace_name, parts[index].name));
+    parts[index].manifest_bytes = part ? CountManifestBytes(*part) : 0;
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await RunParallelJobs(pool.runtime(), parts.size(),
+                                                   kConcurrentCopyResolveCount, measure_part));
   std::vector<Mutation> clones;
-  for (size_t index = 0; index < sequences.size(); ++index) {
-    const auto& [name, sequence] = sequences[index];
+  uint64_t manifest_bytes = 0;
+  for (const CopiedPart& part : parts) {
     clones.emplace_back(Clone{.namespace_name = snapshot.namespace_name,
-                              .name = name,
-                              .to_name = name,
+                              .name = part.name,
+                              .to_name = part.name,
                               .to_namespace = snapshot.to_namespace,
-                              .sequence = sequence});
-    if (clones.size() == kMaxClonesPerCopyStep || index + 1 == sequences.size()) {
+                              .sequence = part.sequence});
+    manifest_bytes += part.manifest_bytes;
+    if (clones.size() == kMaxClonesPerCopyStep || manifest_bytes >= kMaxManifestBytesPerCopyStep ||
+        &part == &parts.back()) {
       DEED_CO_RETURN_IF_ERROR(co_await destination.CommitFenced(std::exchange(clones, {})));
+      manifest_bytes = 0;
     }
   }
   co_return Status();

@@ -212,7 +212,7 @@ class ChangeReader::Call {
     }
     const auto read = [&](size_t position) -> Task<Status> {
       const size_t index = indexes[position];
-      const pb::HistoryReply& history = histories[index];
+      pb::HistoryReply& history = histories[index];
       DEED_CO_ASSIGN_OR_RETURN(
           const EventList events,
           co_await reader_.history_.ReadEvents(streams_[index]->id(), GetLoadedPosition(index),

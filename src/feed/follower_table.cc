@@ -151,7 +151,7 @@ Task<Result<EventList>> FollowerTable::ReadEvents(const Subscription& stream,
     co_return buffer.GetEventsAfter(position, tuning_.batch_bytes);
   }
   const TimePoint read_deadline = runtime_.GetTime() + kReadTimeout;
-  DEED_CO_ASSIGN_OR_RETURN(const pb::HistoryReply history,
+  DEED_CO_ASSIGN_OR_RETURN(pb::HistoryReply history,
                            co_await history_.FindSegments(stream->id(), position, read_deadline));
   co_return co_await history_.ReadEvents(stream->id(), position, history, read_deadline);
 }

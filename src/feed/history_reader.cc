@@ -1,6 +1,8 @@
 #include "feed/history_reader.h"
 
 #include <algorithm>
+#include <ranges>
+#include <span>
 #include <utility>
 
 #include "base/names.h"
@@ -34,6 +36,27 @@ std::vector<pb::FeedEvent> BuildSegmentEvents(const pb::Segment& segment, const 
   return builder.TakeEvents();
 }
 
+// Returns how many further segments probably fill a batch, after `read_count` had `size_bytes`.
+size_t EstimateSegmentCount(size_t batch_bytes, size_t read_count, size_t size_bytes) {
+  if (read_count == 0) {
+    return 2;
+  }
+  const size_t free_bytes = batch_bytes - std::min(batch_bytes, size_bytes);
+  return std::clamp<size_t>(free_bytes * read_count / (size_bytes + 1), 1, kMaxSegmentsInFlight);
+}
+
+// Returns the number of the first `events` that fit in `batch_bytes`. It includes the first one.
+size_t CountBatchEvents(std::span<const pb::FeedEvent> events, size_t batch_bytes) {
+  size_t size_bytes = 0;
+  for (size_t count = 0; count < events.size(); ++count) {
+    size_bytes += GetEventBytes(events[count]);
+    if (count > 0 && size_bytes > batch_bytes) {
+      return count;
+    }
+  }
+  return events.size();
+}
+
 }  // namespace
 
 Status MakeFeedExpiredError(const ShardId& shard, std::string_view reason) {
@@ -63,8 +86,7 @@ Task<Result<pb::HistoryReply>> HistoryReader::QueryHistory(const ShardId& shard,
 }
 
 Task<Result<EventList>> HistoryReader::ReadEvents(ShardId shard, pb::ShardPosition after,
-                                                  const pb::HistoryReply& history,
-                                                  TimePoint deadline) {
+                                                  pb::HistoryReply& history, TimePoint deadline) {
   if (!history.expiry_reason().empty()) {
     co_return MakeFeedExpiredError(shard, history.expiry_reason());
   }
@@ -100,32 +122,53 @@ Task<Result<RetainedEvents>> HistoryReader::ReadRetainedEvents(ShardId shard, ui
 
 Task<Result<std::vector<pb::FeedEvent>>> HistoryReader::ReadSlots(const ShardId& shard,
                                                                   uint64_t index,
-                                                                  const pb::HistoryReply& history,
+                                                                  pb::HistoryReply& history,
                                                                   bool skips_deleted_segments,
                                                                   TimePoint deadline) {
-  std::vector<std::vector<pb::FeedEvent>> segments(history.slots_size());
-  const auto read = [&](size_t slot_index) -> Task<Status> {
-    auto events =
-        co_await ReadSegmentEvents(shard, history.slots(static_cast<int>(slot_index)), deadline);
-    if (!skips_deleted_segments || events.code() != StatusCode::kExpired) {
-      DEED_CO_ASSIGN_OR_RETURN(segments[slot_index], std::move(events));
-    }
-    co_return Status();
-  };
-  DEED_CO_RETURN_IF_ERROR(
-      co_await RunInParallel(runtime_, segments.size(), kMaxSegmentsInFlight, read));
   EventBuilder builder(tuning_.max_event_bytes);
   uint64_t min_index = index + 1;
-  for (std::vector<pb::FeedEvent>& events : segments) {
-    for (pb::FeedEvent& event : events) {
-      if (event.position().index() >= min_index &&
-          event.position().index() <= history.end_index()) {
-        min_index = event.position().index();
+  size_t event_count = 0;
+  size_t size_bytes = 0;
+  size_t read_count = 0;
+  const auto slot_count = static_cast<size_t>(history.slots_size());
+  // The last event may continue in the next segment, so only a later one shows that it is whole.
+  while (read_count < slot_count && (event_count < 2 || size_bytes < tuning_.batch_bytes)) {
+    std::vector<std::vector<pb::FeedEvent>> segments(
+        std::min(slot_count - read_count,
+                 EstimateSegmentCount(tuning_.batch_bytes, read_count, size_bytes)));
+    const auto read = [&](size_t offset) -> Task<Status> {
+      const pb::Slot& slot = history.slots(static_cast<int>(read_count + offset));
+      auto events = co_await ReadSegmentEvents(shard, slot, deadline);
+      if (!skips_deleted_segments || events.code() != StatusCode::kExpired) {
+        DEED_CO_ASSIGN_OR_RETURN(segments[offset], std::move(events));
+      }
+      co_return Status();
+    };
+    const Status status = co_await RunInParallel(runtime_, segments.size(), segments.size(), read);
+    if (IsTransient(status.code()) && event_count >= 2) {
+      break;  // On a slow link, each call must still advance.
+    }
+    DEED_CO_RETURN_IF_ERROR(status);
+    read_count += segments.size();
+    for (pb::FeedEvent& event : segments | std::views::join) {
+      const uint64_t event_index = event.position().index();
+      if (event_index >= min_index && event_index <= history.end_index()) {
+        event_count += event_count == 0 || event_index > min_index ? 1 : 0;
+        min_index = event_index;
+        size_bytes += GetEventBytes(event);
         builder.AddEvent(std::move(event));
       }
     }
   }
-  co_return builder.TakeEvents();
+  std::vector<pb::FeedEvent> events = builder.TakeEvents();
+  const size_t batch_count =
+      CountBatchEvents(std::span(events).first(events.size() - (read_count < slot_count ? 1 : 0)),
+                       tuning_.batch_bytes);
+  if (batch_count < events.size()) {
+    events.resize(batch_count);
+    history.set_end_index(events.back().position().index());
+  }
+  co_return events;
 }
 
 Task<Result<std::vector<pb::FeedEvent>>> HistoryReader::ReadSegmentEvents(const ShardId& shard,

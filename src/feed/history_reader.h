@@ -25,10 +25,10 @@ class HistoryReader {
   Task<Result<pb::HistoryReply>> FindSegments(ShardId shard, pb::ShardPosition after,
                                               TimePoint deadline);
 
-  // Returns the events that `history`, the result of FindSegments, covers. Fails with kExpired if
-  // they are not retained.
+  // Returns the events that `history`, the result of FindSegments, covers, up to `batch_bytes`, and
+  // lowers its `end_index` to the last of them. Fails with kExpired if they are not retained.
   Task<Result<EventList>> ReadEvents(ShardId shard, pb::ShardPosition after,
-                                     const pb::HistoryReply& history, TimePoint deadline);
+                                     pb::HistoryReply& history, TimePoint deadline);
 
   // Returns the events of the next `segment_count` segments after the version index `index`, up to
   // `max_index`. It omits those whose retention has ended, and lists no parts of a deferred drop.
@@ -46,9 +46,9 @@ class HistoryReader {
  private:
   Task<Result<pb::HistoryReply>> QueryHistory(const ShardId& shard, pb::HistoryRequest history,
                                               TimePoint deadline);
-  // Returns the events of the slots of `history` after the version index `index`.
+  // Returns the events of the slots of `history` after the version index `index`; see ReadEvents.
   Task<Result<std::vector<pb::FeedEvent>>> ReadSlots(const ShardId& shard, uint64_t index,
-                                                     const pb::HistoryReply& history,
+                                                     pb::HistoryReply& history,
                                                      bool skips_deleted_segments,
                                                      TimePoint deadline);
   Task<Result<std::vector<pb::FeedEvent>>> ReadSegmentEvents(const ShardId& shard,

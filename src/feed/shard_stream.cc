@@ -215,8 +215,7 @@ Task<bool> ShardStream::CatchUp() {
   HistoryReader& reader = dependencies_.history;
   const TimePoint start_time = runtime_.GetTime();
   const TimePoint deadline = start_time + kHistoryTimeout;
-  const Result<pb::HistoryReply> history =
-      co_await reader.FindSegments(id_, buffer_.end(), deadline);
+  Result<pb::HistoryReply> history = co_await reader.FindSegments(id_, buffer_.end(), deadline);
   if (!history.ok()) {
     co_return false;
   }
@@ -225,7 +224,7 @@ Task<bool> ShardStream::CatchUp() {
     Result<EventList> events = co_await reader.ReadEvents(id_, buffer_.end(), *history, deadline);
     if (events.ok()) {
       AppendEvents(*std::move(events));
-      if (!history->has_pending_move()) {
+      if (!history->has_pending_move() && history->end_index() == history->position().index()) {
         RecordConfirmation(start_time);
       }
       co_return true;

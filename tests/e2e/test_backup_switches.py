@@ -71,5 +71,24 @@ def test_update_exceeds_the_snapshot_memory_of_its_leader(source, backup):
             writer.commit(*(put | {"name": f"{batch}_{row}"} for row in range(1000))).expect(200)
         run_json(source, *backup.command)
         assert run_json(source, *backup.command)["copied_parts"] == 0
-    backup.run_deed("recover")
+        assert list_manifest_ids(backup, "t") == list_manifest_ids(source, "t")
+        writer.commit({"type": "drop", "namespace": "t"}).expect(200)
+        run_json(source, *backup.command)
+        backup.run_deed("recover")
+        node.publish("t", "after_recovery", {}).expect(200)  # The emptied table is not deleted.
+
+
+def test_kept_parts_exceed_the_clones_of_one_transaction(source, backup):
+    writer = source.nodes[0]
+    files = {"/".join([f"{index:04}" * 50] * 5): b"" for index in range(2000)}
+    writer.publish("t", "wide", files).expect(200)  # Its manifest has 2 MB.
+    for index in range(70):
+        clone = {"type": "clone", "namespace": "t", "name": "wide", "to_name": f"wide_{index}"}
+        writer.commit(clone).expect(200)
+    run_json(source, *backup.command)
+    put = {"type": "put", "namespace": "t", "empty": True}
+    writer.commit(*(put | {"name": f"new_{row}"} for row in range(10_001))).expect(200)
+    with run_backup_node(backup, "small", "--memory-limit", "256MiB") as node:
+        lead_table(node)
+        run_json(source, *backup.command)
     assert list_manifest_ids(backup, "t") == list_manifest_ids(source, "t")
