@@ -100,8 +100,14 @@ Task<Status> AppendTransfer(const Destination& destination, const Snapshot& snap
         has_parts = true;
         return CheckBackupOwner(info);
       }));
-  DEED_CO_ASSIGN_OR_RETURN(const auto stored, co_await destination.pool().FindProperties(name));
-  const SetProperties set = TakeMutation<SetProperties>(mutations).value_or(
+  const std::optional<SetProperties> planned = TakeMutation<SetProperties>(mutations);
+  DEED_CO_ASSIGN_OR_RETURN(auto stored, co_await destination.pool().FindProperties(name));
+  // The limit for a join would give the target properties, which refuse a rename.
+  if (!stored && planned && !planned->properties.shard_key_delimiter.empty()) {
+    DEED_CO_RETURN_IF_ERROR(co_await LimitToOneShard(destination, name));
+    DEED_CO_ASSIGN_OR_RETURN(stored, co_await destination.pool().FindProperties(name));
+  }
+  const SetProperties set = planned.value_or(
       SetProperties{.namespace_name = name,
                     .properties = stored ? stored->properties : NamespaceProperties(),
                     .overwrite = true});

@@ -27,7 +27,8 @@ def run_backup_node(backup, server_id, *options):
 
 def lead_table(node):
     """A refused write makes `node` the leader, and changes no part."""
-    node.commit({"type": "remove", "namespace": "t", "name": "absent"}).expect(412)
+    for namespace in ("t", ".deed-backup"):  # The second is the home of a switch.
+        node.commit({"type": "remove", "namespace": namespace, "name": "absent"}).expect(412)
 
 
 @pytest.mark.parametrize("keeps_nodes", [False, True])

@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""BAK1: the recovered pool has the source's namespaces. A table without properties gets 16,000 parts,
+"""BAK1: the recovered pool has the source's namespaces.
+
+A table without properties gets 16,000 parts,
 whose snapshot exceeds the `--memory-limit 256MiB` of the backup's node. The source then drops the
 table's parts, and does not delete it. With --control, the limit is 2 GiB.
 """
