@@ -89,6 +89,10 @@ class NamespacePlanner {
     };
     plan_.stored_properties = stored.transform(get_values);
     plan_.properties = view_.properties.transform(get_values);
+    // Only a deletion removes the empty properties that an exchange or a re-creation has left.
+    if (!plan_.properties && plan_.stored_properties == NamespaceProperties()) {
+      plan_.stored_properties.reset();
+    }
     DEED_CO_ASSIGN_OR_RETURN(
         record_, co_await destination.ReadFileOrEmpty(kBackupNamespace,
                                                       kRecordPrefix + namespace_name, kRecordPath));
