@@ -83,6 +83,15 @@ def ingest_with_adbc(attach_sql):
 
 
 def destroy_appender_after_rollback(attach_sql):
+    return append_text(attach_sql, b"1", b"ROLLBACK")
+
+
+def append_invalid_utf8(attach_sql):
+    return append_text(attach_sql, b"\xff", b"SELECT 1")
+
+
+def append_text(attach_sql, text, sql_before_flush):
+    """Appends one row after BEGIN, and returns the error of the flush."""
     library = ctypes.CDLL(str(LIBRARY_PATH), os.RTLD_NOW | os.RTLD_GLOBAL)
     library.duckdb_appender_error.restype = ctypes.c_char_p
     config, database, connection, appender = (ctypes.c_void_p() for _ in range(4))
@@ -94,9 +103,9 @@ def destroy_appender_after_rollback(attach_sql):
     setup_sql = f"LOAD '{os.environ['DEED_DUCKDB_EXTENSION']}'; {attach_sql}; USE db; BEGIN"
     assert library.duckdb_query(connection, setup_sql.encode(), None) == 0
     assert library.duckdb_appender_create(connection, None, b"t", ctypes.byref(appender)) == 0
-    library.duckdb_append_int32(appender, 1)
+    library.duckdb_append_varchar_length(appender, text, ctypes.c_uint64(len(text)))
     library.duckdb_appender_end_row(appender)
-    assert library.duckdb_query(connection, b"ROLLBACK", None) == 0
+    assert library.duckdb_query(connection, sql_before_flush, None) == 0
     library.duckdb_appender_flush(appender)
     error = library.duckdb_appender_error(appender)
     library.duckdb_appender_destroy(ctypes.byref(appender))

@@ -67,6 +67,11 @@ def test_appender_commits_nothing_after_its_transaction(store, process):
     assert process.run_sql("FROM t") == []
 
 
+def test_appended_text_must_be_utf8(store, attach):
+    attach().run_sql("CREATE TABLE t (text VARCHAR)")
+    assert "not UTF-8" in run_scenario(store, "append_invalid_utf8")
+
+
 @pytest.mark.usefixtures("process")
 def test_relations_and_prepared_statements_are_no_appenders(store):
     assert run_scenario(store, "use_relations") == [[[2], [3], [4]], None]
