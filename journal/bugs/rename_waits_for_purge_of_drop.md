@@ -10,6 +10,7 @@
 
 - The targets inherit the runs with a list of excluded drops, and rewrite them as they rewrite any narrowed run.
 - The source keeps the runs as former runs, with the drops. The purge continues there. Former runs get no shadows, so each record also logs the name that the purge has reached.
+- A second pass reads the shard's own table, in which a repair may have left parts of the drop. They would otherwise be bound again at its end. It removes them without keeping them for the undo.
 - The resolution purges the resident dropped parts itself, since an inherited part may have the same name.
 - Listings of earlier revisions, resolves by version and fsck read the unpurged parts from the former runs. No purge runs while a move has locked the shard, so that a trace may apply its intent.
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/internal_parts.h"
 #include "catalog/part_cursor.h"
 
 namespace deed {
@@ -89,11 +90,14 @@ PurgeStepPlan PlanPurge(const PartTable& table, PurgeProgress progress, int max_
                         size_t max_bytes, BlockSet& blocks, const pb::Change& header) {
   DEED_CHECK(table.has_drops());
   const pb::DropList::Drop& oldest = table.drop_list().drops(0);
-  if (progress.drop_position != oldest.position()) {
-    progress = {oldest.position(), oldest.next_name()};
-  }
+  // A detached drop has two passes: over the former runs, and then over the shard's own table.
+  const std::string end_name(1, kMaxNameByte);
   const bool is_detached = oldest.former_position() != 0;
-  const PartTable* source = is_detached ? table.FindFormerTable(oldest) : &table;
+  const bool reads_former_runs = is_detached && oldest.next_name() != end_name;
+  if (progress.drop_position != oldest.position()) {
+    progress = {oldest.position(), reads_former_runs ? oldest.next_name() : ""};
+  }
+  const PartTable* source = reads_former_runs ? table.FindFormerTable(oldest) : &table;
   Change purge{header};
   const bool is_at_end =
       source == nullptr ||
@@ -102,14 +106,24 @@ PurgeStepPlan PlanPurge(const PartTable& table, PurgeProgress progress, int max_
   Change list_change{header};
   pb::DropList& list = *list_change.header.mutable_drop_list() = table.drop_list();
   if (!purge.removed.empty()) {
-    purge.header.set_is_former_purge(is_detached);
+    if (is_detached && !reads_former_runs) {
+      // Only a repair leaves such parts. The first pass may have retained copies of them already.
+      purge.header = header;
+      purge.header.set_is_relocation(true);
+    }
+    purge.header.set_is_former_purge(reads_former_runs);
     plan.changes.push_back(std::move(purge));
-    if (is_detached) {  // Former runs get no shadows, so only this prevents a second removal.
+    if (reads_former_runs) {  // They get no shadows, so only this prevents a second removal.
       list.mutable_drops(0)->set_next_name(plan.progress.next_name);
       plan.changes.push_back(std::move(list_change));
     }
   } else if (is_at_end) {
-    list.mutable_drops()->DeleteSubrange(0, 1);
+    if (reads_former_runs) {
+      list.mutable_drops(0)->set_next_name(end_name);
+    } else {
+      list.mutable_drops()->DeleteSubrange(0, 1);
+    }
+    plan.progress = {};
     plan.changes.push_back(std::move(list_change));
   }
   return plan;

@@ -228,6 +228,23 @@ TEST_F(PendingDropTest, AnExchangeDoesNotWaitForPurgesAndTheirSuccessorFinishesT
   EXPECT_THAT(FindProblems(), IsEmpty());
 }
 
+// A repair leaves this state if the resolution that has detached the drop is lost.
+TEST_F(PendingDropTest, ADetachedDropWithoutFormerRunsBringsNoPartBack) {
+  InsertParts("table", "p", 100);
+  const std::vector<std::string> names = InsertParts("table", "q", 10);
+  const ShardLeaderPointer shard = GetShard("table", 0);
+  FlushShard(shard);
+  ASSERT_THAT(Commit(*node_, {{Drop{"table", "p"}}}), IsCommitted());
+  Change change = shard->CreateChange();
+  pb::DropList& list = *change.header.mutable_drop_list() = shard->state().part_table().drop_list();
+  list.mutable_drops(0)->set_former_position(shard->state().last_index() + 1);
+  GetOwnLog().GetSession()->Append({.changes = {std::move(change)}});
+  RunFor(30s);
+  EXPECT_FALSE(shard->state().part_table().has_drops());
+  EXPECT_EQ(ListNames(*node_, "table"), names);
+  EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
 TEST_F(PendingDropTest, ADetachedDropHidesNoInheritedShadow) {
   const std::vector<std::string> names = InsertParts("source", "p", 20);
   FlushShard(GetShard("source", 0));

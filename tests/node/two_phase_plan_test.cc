@@ -130,9 +130,8 @@ TEST_F(TwoPhasePlanTest, ASplitRespectsALimitThatIsSetDuringItsFlush) {
   cluster_.scheduler().RunFor(5s);
   cluster_.server().SetFaults({{.key_prefix = "packs/", .latency_multiplier = 1000}});
   const BackgroundLoad load(*first_, "table");
-  const ShardId new_shard(GetShardName("table", 1));
-  for (int count = 0;
-       !cluster_.server().objects().Get(GetBindingKey(new_shard.namespace_name())).ok(); ++count) {
+  const std::string binding_key = GetBindingKey(GetShardName("table", 1));
+  for (int count = 0; !cluster_.server().objects().Get(binding_key).ok(); ++count) {
     ASSERT_LT(count, 2000);
     cluster_.scheduler().RunFor(10ms);
   }
