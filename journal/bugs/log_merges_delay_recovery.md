@@ -35,6 +35,6 @@ small, since the request for the release still waits. If the sender crashes just
 **Open: `shutdown_s <= 2` of `idle_namespaces`.** With no probe in any move, seed 1 took 2.22 s, and seeds 2 to 5 took 1.77 to 1.85 s.
 About half of seed 1's time is the evacuation, and the rest is the close of the log. The target stays marked `missed`.
 
-**Open: after a kill during a split.** A model-run review of the weakened tests ran `one_table_killed_during_split` with merges of logs, as it was
-first written. Seeds 1 to 3 miss `recovery_s <= 5`. In seed 1, commits are back at 5 s, but the publish p99 rises to about 490 ms at 8 s and again at
-15 s. Without merges, seeds 1 to 5 take 3.25 to 4.75 s. No fix was tried. `one_table_killed_during_split_with_log_merges` shows it, marked `missed`.
+**After a kill during a split.** In `one_table_killed_during_split_with_log_merges`, merges of logs paused the new shards again seconds after the recovery. Two of seeds 1 to 5 missed
+`recovery_s <= 5` in 0.5.0, and three once moves waited for [a later read of the head](paused_restored_leader_reuses_collected_slot.md). While a peer is down, a shard now stays for 20 s before a
+move that only saves cost. Those seeds take 3.5 to 4 s. `MovePlannerTest.MergesNoNewlyAdoptedShardWhileAPeerIsDown` shows the rule.

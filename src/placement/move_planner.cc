@@ -23,6 +23,8 @@ constexpr double kMinOperationCount = 12;
 constexpr double kNegligibleFraction = 0.1;
 // Forwarding costs a lightly loaded shard about a millisecond, so there is no hurry to end it.
 constexpr int kReturnTenureFactor = 10;
+// Nor is there one to pause the callers of a shard again that may have just moved for a failure.
+constexpr int kFailureTenureFactor = 10;
 // A move pauses the callers of its shard. While the fleet recovers from an evacuation, a plan that
 // only saves cost moves at most this load.
 constexpr double kMaxConsolidationLoad = 40;
@@ -103,9 +105,11 @@ std::vector<PlannedMove> MovePlanner::PlanImprovement(std::vector<LedShard> shar
   }
   const bool has_draining_peer =
       std::ranges::any_of(members_.ListLivePeers(), &pb::MemberRecord::is_draining);
+  const bool has_down_peer = std::ranges::any_of(
+      members_.records(), [](const auto& entry) { return entry.second.is_down(); });
   double moved_load = 0;
   for (const LedShard& shard : shards) {
-    if (shard.tenure < tuning_.min_tenure) {
+    if (shard.tenure < tuning_.min_tenure * (has_down_peer ? kFailureTenureFactor : 1)) {
       continue;
     }
     if (has_draining_peer && moved_load + shard.load > kMaxConsolidationLoad) {

@@ -130,6 +130,17 @@ TEST_F(MovePlannerTest, MergesLogsGraduallyWhileAPeerIsDraining) {
   EXPECT_THAT(Plan({shards[1], CreateShard("w", 20)}), ElementsAre("y>node2"));
 }
 
+TEST_F(MovePlannerTest, MergesNoNewlyAdoptedShardWhileAPeerIsDown) {
+  AddMember(1, "a", 90);
+  AddMember(2, "a", 300);
+  AddMember(3, "a", 0);
+  std::vector shards{CreateShard("old", 50), CreateShard("new", 40)};
+  shards[1].tenure = 5s;
+  EXPECT_THAT(Plan(shards), ElementsAre("old>node2", "new>node2"));
+  members_.MarkDown(3, {});
+  EXPECT_THAT(Plan(shards), ElementsAre("old>node2"));
+}
+
 TEST_F(MovePlannerTest, EvacuationAvoidsBusyLogsWithoutSpareBandwidth) {
   AddMember(1, "a", 150);
   AddMember(2, "a", 300);
