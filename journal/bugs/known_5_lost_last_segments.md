@@ -1,6 +1,6 @@
 # Lost segments were taken for the end of their log
 
-**Found by** a model-run review of the manual of 0.3.0, which stated these limits.
+**Open.** **Found by** a model-run review of the manual of 0.3.0, which stated these limits.
 
 **Symptom.** If the store lost more than 15 consecutive segments, a load ended the log at the gap, and a takeover sealed it there.
 Acknowledged parts were `not_found`, although later segments proved the loss.
@@ -60,6 +60,9 @@ slow they were, and now keeps 8.
 
 What remains is the first case above: the store loses the empty segment too, or the writer crashes before it, and neither the nodes that load the log nor the one that retires it
 have heard of the records. A witness that arrives after the takeover only gets the loss reported; the successor has answered without those records meanwhile.
+
+Neither remaining proposal ends that loss, by the argument above. Waiting for all witnesses before each seal helps only if one is alive and has heard the position, and a second object only if the
+loss spares it. `LogTest.KnownBugLostLastSegmentIsTakenForTheEnd` has no witness. Neither was built.
 
 **Tests.** `LostEndTest` in `tests/repair/lost_end_test.cc`, and `sim/damage/lost_end_scenario.cc`. Of its first ten seeds, 8, 8 and 1 caught the mutants `witness_ignored`,
 `witnessed_position_not_stored` and `idle_log_writes_nothing`. Of 40 ordinary seeds, 8 caught `unproven_position_sent`.
