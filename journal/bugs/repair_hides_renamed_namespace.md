@@ -12,6 +12,6 @@ which removes it. The step does not depend on what this repair has discarded, so
 | A listing checks the properties behind each marker | That was [listing_reads_deleted_namespaces.md](listing_reads_deleted_namespaces.md). |
 | The repair removes the marker directly | No mutation may, and a concurrent deletion would lose its marker. |
 
-**Limits.** The properties get a new version, and a table without any gets empty ones. The opposite division leaves a deleted namespace in listings, until it is deleted again.
+**Limits.** The properties get a new version, and a table without any gets empty ones. [repair_lists_deleted_namespace.md](repair_lists_deleted_namespace.md) has the opposite division.
 
 **Test.** `tests/reproductions/repair_hides_renamed_namespace.py`.

@@ -12,7 +12,7 @@ division.
 **Rejected.** Letting a cache go back would reuse generation numbers. A node with the old map of a reused number would then list
 only some of the shards.
 
-**Limit.** A node that has cached more lost generations than that still needs a restart.
+**Limit.** A node could have cached more lost generations than that; see [second_repair_leaves_stale_shard_map.md](second_repair_leaves_stale_shard_map.md).
 
 **Cost.** The map of that table grows by about 4 KB.
 

@@ -16,6 +16,10 @@ After `deed repair --discard-lost`, neither part exists. The repair lists both n
 
 Storing each share in all shards would only make this take one more lost object, at the price of writing every payload several times.
 
+**Partial fix.** A share is in two records, its intent and its resolution. A repair now completes a transaction whose shards each have one of them, and restores a lost decision (`CompleteShares`). So the loss of any one
+segment divides no rename. A drop is completed only by a leader, which creates its undo. Copies in all shards would leave the same case for one more lost object, and the script already loses every record of a share.
+A removed part whose bytes are deleted is now listed by its name. `tests/repair/lost_share_test.cc` covers both.
+
 **Mitigation (S108).** Such a discard needs `--divide-transactions`, and first copies the removed parts into `.deed-lost`. That changes no table.
 
 - Binding the old manifest would be cheaper, but a round may have condemned its objects, and a delayed DELETE would then destroy a bound part. So the bytes are uploaded again.

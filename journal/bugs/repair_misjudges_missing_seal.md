@@ -12,7 +12,7 @@ plan took the repair's own seals for the original ones.
 **Fix.** Only a slot that is known to need a seal counts as evidence, and the repair keeps that evidence across its own seal.
 
 **Limit.** A takeover, the collector or an earlier try of a repair may have sealed the log again. Then the loss is one of
-[last segments](known_5_lost_last_segments.md).
+[last segments](known_5_lost_last_segments.md), unless [a later term states the end](repair_omits_lost_end_of_resealed_log.md).
 
 **Tests.** `SealAfterACollectedSegmentEndsItsTermWithoutLoss` and `DiscardListsALostEndThatItsOwnSealReplaces` in
 `tests/repair/lost_records_test.cc`.

@@ -9,6 +9,6 @@ check. The check that verifies the data then found the problem, but only the fir
 
 **Fix.** If the first check finds nothing to repair, the data is verified next, and that check decides.
 
-**Limit.** Damage that first shows in the check after the actions is still only reported. Repeat the repair.
+**Limit.** New damage in the check after the actions starts another round, of at most four.
 
 **Test.** `RepairConcurrencyTest.RestoresARegistrationWhoseLogGetsItsFirstSegmentMeanwhile`.

@@ -59,6 +59,7 @@ class MoveDamageScenario {
   using Tables = std::array<Table, 2>;
 
   static constexpr std::array<const char*, 2> kTableNames = {"a", "b"};
+  static constexpr int kNameCount = 40;
   static constexpr std::chrono::milliseconds kTimeout = 20s;
 
   static bool IsMoveIntent(const pb::Part& part) {
@@ -66,6 +67,16 @@ class MoveDamageScenario {
     return part.name().starts_with(kIntentPrefix) &&
            intent.ParseFromString(part.attributes(0).value()) &&
            (intent.has_map() || intent.has_transfer());
+  }
+
+  static std::vector<std::string> ListNames(std::string_view prefix) {
+    std::vector<std::string> names;
+    for (int number = 1; number <= kNameCount; ++number) {
+      if (std::string name = fmt::format("part-{}", number); name.starts_with(prefix)) {
+        names.push_back(std::move(name));
+      }
+    }
+    return names;
   }
 
   void DrawSettings() {
@@ -90,6 +101,8 @@ class MoveDamageScenario {
     }
     exchange_probability_ =
         config.options.max_shard_count == 1 || random_.DrawBool(0.3) ? 0.05 : 0.0;
+    drop_probability_ = random_.DrawOneOf({0.0, 0.04});
+    leader.purge_step_bytes = random_.DrawOneOf({1, 4096});
     node_count_ = random_.DrawInteger(1, 3);
   }
 
@@ -154,7 +167,7 @@ class MoveDamageScenario {
   }
 
   Task<> ChangePart(SimNode& node, size_t index, bool may_remove) {
-    const std::string name = fmt::format("part-{}", random_.DrawInteger(1, 40));
+    const std::string name = fmt::format("part-{}", random_.DrawInteger(1, kNameCount));
     const bool was_uncertain = !uncertain_names_.insert(name).second;
     if (exchange_count_ > 0) {
       names_after_exchange_.insert(name);
@@ -174,10 +187,29 @@ class MoveDamageScenario {
     }
   }
 
+  // Its purge may be deferred, and then overlaps the next move.
+  Task<> DropParts(SimNode& node) {
+    const std::string prefix = fmt::format("part-{}", random_.DrawInteger(1, 3));
+    const std::set<std::string> earlier_names = uncertain_names_;
+    for (const std::string& name : ListNames(prefix)) {
+      uncertain_names_.insert(name);
+      names_after_exchange_.insert(name);
+      expected_[0].erase(name);
+    }
+    if (IsCommitted(co_await node.core().Commit(
+            {.mutations = {Drop{kTableNames[0], prefix}}, .timeout = kTimeout}))) {
+      uncertain_names_ = earlier_names;
+    }
+  }
+
   // Its calls do not overlap. Its busy and idle phases cause the splits and the joins.
   Task<> RunClient(SimNode& node) {
     while (true) {
       for (uint64_t count = random_.DrawInteger(10, 50); count > 0; --count) {
+        if (random_.DrawBool(drop_probability_)) {
+          co_await DropParts(node);
+          continue;
+        }
         if (!random_.DrawBool(exchange_probability_)) {
           co_await ChangePart(node, random_.DrawBool(0.85) ? 0 : 1, /*may_remove=*/true);
           continue;
@@ -231,6 +263,12 @@ class MoveDamageScenario {
 
   // A split or a join excuses a part only if the records of its source and its target are lost.
   void RecordLostChange(const pb::Change& change) {
+    for (const pb::DropList::Drop& drop : change.drop_list().drops()) {
+      if (drop.position() == change.last_index()) {
+        std::ranges::copy(ListNames(drop.prefix()),
+                          std::inserter(uncertain_names_, uncertain_names_.end()));
+      }
+    }
     for (const auto* parts : {&change.removed(), &change.added()}) {
       for (const pb::Part& part : *parts) {
         const std::string& name = part.name();
@@ -403,6 +441,7 @@ class MoveDamageScenario {
   Reporter reporter_;
   size_t node_count_ = 0;
   double exchange_probability_ = 0;
+  double drop_probability_ = 0;
   std::vector<SimNode*> nodes_;
   std::vector<std::pair<std::string, pb::Segment>> segments_;  // In the order of their writes.
   std::set<uint64_t> move_ids_;  // The tries of splits, joins and exchanges.

@@ -234,13 +234,19 @@ class Tracer {
     const auto trace = [&](size_t /*index*/) -> Task<Status> {
       auto& [name, shard] = *next_shard++;
       Status status = shard.status;
+      if (shard.has_outdated_map) {
+        summary_.shards_with_outdated_map.insert(name);
+        status = MakeError(StatusCode::kCorrupt,
+                           "{}: the shard lacks a split or a join that another shard has resolved",
+                           GetBindingKey(name));
+      }
       if (status.ok()) {
         status = co_await TraceNamespace(name, group, namespaces_[name]);
       }
       if (!status.ok()) {
         is_readable = false;
         summary_.unreadable_namespaces.insert(name);
-        if (FindObjectKey(status.message()) == GetBindingKey(name)) {
+        if (FindObjectKey(status.message()) == GetBindingKey(name) && !shard.has_outdated_map) {
           summary_.namespaces_with_lost_binding.insert(name);
         }
         for (const pb::Binding::Term& term : shard.loader.binding().value.terms()) {

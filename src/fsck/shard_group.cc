@@ -41,6 +41,15 @@ Status HideResidentParts(const PartTable& original, PartTable& table) {
   return {};
 }
 
+// S44: the root, and the shards of a generation and of its predecessor, all get its map.
+bool HasOutdatedMap(const ShardControl& control, const pb::ShardMap& newest) {
+  const uint32_t generation = GetCurrentGeneration(control.map());
+  return generation < GetCurrentGeneration(newest) && !control.IsResharding() &&
+         (control.number() == 0 || control.IsInGeneration(generation) ||
+          std::ranges::count(GetShardNumbers(newest, GetCurrentGeneration(newest)),
+                             control.number()) > 0);
+}
+
 }  // namespace
 
 // A shard that is loaded after a generation was seen has that generation, or its intent, unless it
@@ -60,6 +69,11 @@ Task<> ShardGroup::Load(std::vector<std::string> names) {
     co_await RefreshShards(load_count < kMaxJointLoadCount ? namespace_names : previous_names,
                            outdated_names);
     co_await ReadTransferDecisions(outdated_names);
+  }
+  for (auto& [name, shard] : shards_) {
+    shard.has_outdated_map = shard.status.ok() && shard.loader.has_state() &&
+                             HasOutdatedMap(ShardControl(name, shard.loader.state()),
+                                            maps_.at(std::string(GetNamespaceOfShard(name))));
   }
 }
 

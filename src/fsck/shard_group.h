@@ -23,7 +23,8 @@ class ShardGroup {
         : loader(context.pool, context.tails, ShardId(name)) {}
 
     ReplicaLoader loader;
-    Status status;  // Of its load.
+    Status status;                  // Of its load.
+    bool has_outdated_map = false;  // It has neither the newest map nor an intent, and needs one.
   };
 
   explicit ShardGroup(FsckContext& context) : context_(context) {}

@@ -157,7 +157,8 @@ class ShardDiscarder {
       }
       co_return Status();
     }
-    DEED_CO_RETURN_IF_ERROR(co_await PurgeDroppedPart(RetainedName::Parse(name)));
+    DEED_CO_RETURN_IF_ERROR(
+        co_await PurgeDroppedPart(RetainedName::Parse(name), problems[0].part_version));
     const auto find_retained = [&](const PartTable& table, BlockSet& blocks) {
       return table.Find(name, blocks);
     };
@@ -205,20 +206,44 @@ class ShardDiscarder {
   }
 
   // The purge makes the retained part, under whose name the check has reported the dropped one.
-  Task<Status> PurgeDroppedPart(RetainedName retained) {
+  Task<Status> PurgeDroppedPart(RetainedName retained, std::string version) {
+    bool is_detached = false;
     const auto find_dropped = [&](const PartTable& table, BlockSet& blocks) {
-      return table.FindDropped(retained.name, blocks);
+      PartPointer part = table.FindDetached(retained.name, version, blocks);
+      is_detached = part != nullptr;
+      return is_detached ? part : table.FindDropped(retained.name, blocks);
     };
     ShardLeaderPointer leader;
     DEED_CO_ASSIGN_OR_RETURN(const PartPointer part, co_await FindPart(find_dropped, leader));
     const PartTable& table = leader->state().part_table();
-    if (part != nullptr && table.FindDropPosition(*part) == retained.removal_position) {
-      Change change = leader->CreateChange();
-      MarkAsPurge(*table.FindDrop(*part), change.header);
-      change.removed.push_back(part);
-      position_ = session_->Append({.changes = {std::move(change)}});
+    if (part == nullptr || table.FindDropPosition(*part) != retained.removal_position) {
+      co_return Status();
     }
+    const pb::DropList::Drop& drop = *table.FindDrop(*part);
+    Record record{.changes = {leader->CreateChange()}};
+    MarkAsPurge(drop, record.changes[0].header);
+    record.changes[0].header.set_is_former_purge(is_detached);
+    record.changes[0].removed.push_back(part);
+    if (is_detached) {
+      record.changes.push_back(PlanFormerShadow(
+          *leader, table.FindResident(GetTryPartName(kFormerRunsPrefix, drop.former_position())),
+          *part));
+    }
+    position_ = session_->Append(std::move(record));
     co_return Status();
+  }
+
+  // Returns the change that hides `part` in the former runs of `control_part`.
+  static Change PlanFormerShadow(ShardLeader& leader, const PartPointer& control_part,
+                                 const SerializedPart& part) {
+    pb::FormerRuns former;
+    ParseControlPart(*control_part, former);
+    *former.mutable_run_set()->add_shadows() = Shadow::Describe(part).Encode(part.name());
+    Change change = leader.CreateChange();
+    change.header.set_is_relocation(true);
+    change.removed.push_back(control_part);
+    change.added.push_back(CreateControlPart(control_part->name(), former, former.run_set()));
+    return change;
   }
 
   // S117: the views of the shards from which `table` has inherited runs list `lost` from their
@@ -268,11 +293,7 @@ class ShardDiscarder {
       if (part == nullptr) {
         break;
       }
-      *former.mutable_run_set()->add_shadows() = Shadow::Describe(*part).Encode(name);
-      Change change = leader->CreateChange();
-      change.header.set_is_relocation(true);
-      change.removed.push_back(control_part);
-      change.added.push_back(CreateControlPart(control_part->name(), former, former.run_set()));
+      Change change = PlanFormerShadow(*leader, control_part, *part);
       ReviseViews(leader->state().part_table(), part->GetFields().GetBoundIndex(),
                   former.position(), change);
       position_ = session_->Append({.changes = {std::move(change)}});

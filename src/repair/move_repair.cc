@@ -16,16 +16,11 @@
 #include "format/shard_name.h"
 #include "fsck/fsck_survey.h"
 #include "pool/generation_marker.h"
+#include "repair/salvage_edit.h"
 #include "replica/replica_loader.h"
 
 namespace deed {
 namespace {
-
-std::vector<PartPointer> ListVisibleParts(const NamespaceState& state) {
-  const auto parts = std::views::values(std::ranges::subrange(
-      state.parts().lower_bound(GetFirstVisibleName("")), state.parts().end()));
-  return {parts.begin(), parts.end()};
-}
 
 // Returns the resident parts too, and neither dropped nor retained ones.
 Task<Result<SalvagedTable>> SalvageVisibleParts(FsckContext& context, PartTable table) {
@@ -57,16 +52,6 @@ bool TakesPartInMove(const pb::Intent& intent, const pb::ShardMap& map, uint32_t
   const uint32_t generation = GetCurrentGeneration(map);
   return is_in_generation(generation) ||
          (intent.has_map() && (number == 0 || is_in_generation(generation - 1)));
-}
-
-// An addition replaces any part with its name. Unlike a logged removal, these prove nothing.
-Status EditSalvage(Salvage& salvage, const std::vector<PartPointer>& removed,
-                   std::vector<PartPointer> added) {
-  DEED_RETURN_IF_ERROR(salvage.replica.RemoveParts(removed));
-  DecodedPiece piece;
-  piece.parts = std::move(added);
-  salvage.replica.TolerateLostChanges();
-  return salvage.replica.ApplyPiece(std::move(piece));
 }
 
 }  // namespace
@@ -260,7 +245,7 @@ Result<std::vector<PartPointer>> MoveRepair::RemoveDepartingParts(const Replay& 
                                                                   const std::string& shard) {
   const Receiver& receiver = replay.receivers.at(shard);
   const std::string namespace_name(GetNamespaceOfShard(shard));
-  std::vector<PartPointer> parts = ListVisibleParts(*FindState(shard));
+  std::vector<PartPointer> parts = ListSalvagedParts(*damaged_shards_.at(shard), "");
   std::erase_if(parts, [&](const PartPointer& part) {
     return part->GetFields().GetBoundIndex() >= receiver.position ||
            (receiver.intent.has_map() &&
@@ -443,16 +428,8 @@ Status MoveRepair::FinishResolution(const Replay& replay, const std::string& sha
       share == replay.move.shares.end() ? receiver.intent : share->second.intent;
   pb::SnapshotPiece piece;
   piece.set_last_index(receiver.position);
-  if (!receiver.has_resolution && share != replay.move.shares.end()) {  // S74
-    const PartnerTable& partners = replica.state().partners();
-    std::vector partner_ids(intent.partner_ids().begin(), intent.partner_ids().end());
-    std::erase_if(partner_ids, [&](uint64_t id) {
-      return partners.Find(id) != nullptr && partners.Find(id)->link.time_ms() >= intent.time_ms();
-    });
-    pb::Change header;
-    header.set_time_ms(intent.time_ms());
-    partners.AddNextLinks(partner_ids, intent.operation_id(), header);
-    *piece.mutable_partner_links() = header.partner_links();
+  if (!receiver.has_resolution && share != replay.move.shares.end()) {
+    DEED_RETURN_IF_ERROR(AddPartnerLinks(*damaged_shards_.at(shard), intent));
   }
   if (const auto sources = replay.run_sources.find(shard);
       !receiver.has_resolution && sources != replay.run_sources.end() && !sources->second.empty()) {
@@ -463,21 +440,8 @@ Status MoveRepair::FinishResolution(const Replay& replay, const std::string& sha
     PlanInheritance(PartTable(), heir, receiver.position, resolution);
     *piece.add_parts() = resolution.added.back()->Decode();
   }
-  DEED_RETURN_IF_ERROR(RemoveIntent(shard, intent.try_id()));
+  DEED_RETURN_IF_ERROR(RemoveIntent(*damaged_shards_.at(shard), intent.try_id()));
   return replica.ApplyPiece(DecodedPiece(std::move(piece)));
-}
-
-Status MoveRepair::RemoveIntent(const std::string& shard, uint64_t try_id) {
-  const NamespaceState::PartMap& parts = FindState(shard)->parts();
-  std::vector<PartPointer> removed;
-  for (const std::string_view kind : {kIntentPrefix, kStagedPrefix}) {
-    const std::string prefix = GetTryPartName(kind, try_id);
-    for (auto entry = parts.lower_bound(prefix);
-         entry != parts.end() && entry->second->name().starts_with(prefix); ++entry) {
-      removed.push_back(entry->second);
-    }
-  }
-  return EditSalvage(*damaged_shards_.at(shard), removed, {});
 }
 
 // S41: an intent without a decision would be aborted.
@@ -536,8 +500,8 @@ Task<Status> MoveRepair::AbortMove(const MoveTry& move) {
       DEED_CO_RETURN_IF_ERROR(co_await AddShownRuns(shard, share.intent.inherited()));
     }
   }
-  for (const std::string& shard : std::views::keys(damaged_shards_)) {
-    DEED_CO_RETURN_IF_ERROR(RemoveIntent(shard, move.GetFirstIntent().try_id()));
+  for (Salvage* salvage : std::views::values(damaged_shards_)) {
+    DEED_CO_RETURN_IF_ERROR(RemoveIntent(*salvage, move.GetFirstIntent().try_id()));
   }
   co_return Status();
 }
@@ -547,7 +511,7 @@ Status MoveRepair::RemoveMisplacedParts(const std::string& shard) {
   const std::string namespace_name(GetNamespaceOfShard(shard));
   const pb::ShardMap& map = maps_.at(namespace_name).map();
   std::vector<PartPointer> removed;
-  for (const PartPointer& part : ListVisibleParts(*FindState(shard))) {
+  for (const PartPointer& part : ListSalvagedParts(*damaged_shards_.at(shard), "")) {
     const std::string owner = GetOwnerShard(namespace_name, map, part->name());
     const uint64_t bound_index = part->GetFields().GetBoundIndex();
     if (evidence_.IsRemoved(namespace_name, *part)) {
@@ -647,7 +611,7 @@ Status MoveRepair::CheckShard(const std::string& shard) const {
     return GetOwnerShard(namespace_name, control.map(), part->name()) != shard;
   };
   if (!control.AreRunsLocked() &&
-      std::ranges::none_of(ListVisibleParts(*FindState(shard)), is_misplaced)) {
+      std::ranges::none_of(ListSalvagedParts(*damaged_shards_.at(shard), ""), is_misplaced)) {
     return {};
   }
   return MakeError(StatusCode::kCorrupt,
@@ -659,8 +623,9 @@ Status MoveRepair::CheckShard(const std::string& shard) const {
 Task<Result<std::vector<UnboundPart>>> MoveRepair::CompleteMoves(SharedTransactions& transactions) {
   for (const auto& [shard, salvage] : damaged_shards_) {
     const std::string namespace_name(GetNamespaceOfShard(shard));
+    DEED_CO_RETURN_IF_ERROR(PurgeDroppedParts(*salvage));  // An arrival may have such a name.
     maps_[namespace_name].AddShard(ShardId(shard), salvage->replica.state(), /*is_damaged=*/true);
-    for (PartPointer& part : ListVisibleParts(salvage->replica.state())) {
+    for (PartPointer& part : ListSalvagedParts(*salvage, "")) {
       ledger_.AddShownPart(namespace_name, std::move(part));
     }
   }
@@ -699,7 +664,11 @@ Task<Result<std::vector<UnboundPart>>> MoveRepair::CompleteMoves(SharedTransacti
         maps_.find(GetNamespaceOfShard(shard))->second.RestoreMap(salvage->replica));
     DEED_CO_RETURN_IF_ERROR(CheckShard(shard));
   }
-  co_return co_await ListUnaccountedParts();
+  DEED_CO_ASSIGN_OR_RETURN(std::vector<UnboundPart> parts, co_await ListUnaccountedParts());
+  for (Salvage* salvage : std::views::values(damaged_shards_)) {
+    DEED_CO_RETURN_IF_ERROR(PurgeDroppedParts(*salvage));
+  }
+  co_return parts;
 }
 
 Task<Status> MoveRepair::MarkSkippedGenerations() {

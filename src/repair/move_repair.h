@@ -84,7 +84,6 @@ class MoveRepair {
   Task<Status> AddShownRuns(const std::string& shard, const pb::RunSet& runs);
   Task<Status> AddShownFormerRuns(const std::string& source);
   Task<Status> AbortMove(const MoveTry& move);
-  Status RemoveIntent(const std::string& shard, uint64_t try_id);
   Status RemoveMisplacedParts(const std::string& shard);
   Task<Result<std::vector<UnboundPart>>> ListUnaccountedParts();
   Status CheckShard(const std::string& shard) const;

@@ -25,6 +25,7 @@
 #include "repair/move_repair.h"
 #include "repair/namespace_move.h"
 #include "repair/removed_parts.h"
+#include "repair/share_repair.h"
 #include "repair/shared_transactions.h"
 #include "repair/term_directory.h"
 #include "repair/unloaded_evidence.h"
@@ -210,6 +211,9 @@ class NamespaceRepair {
     if (!trace_.unreadable_namespaces.contains(name)) {
       co_return false;
     }
+    if (trace_.shards_with_outdated_map.contains(name)) {
+      co_return true;
+    }
     ReplicaLoader loader(context_.pool, context_.fsck.tails, ShardId(name));
     Status status = co_await loader.Refresh(context_.GetDeadline());
     if (status.ok()) {
@@ -227,6 +231,7 @@ class NamespaceRepair {
   Task<Status> PlanNamespace(NamespaceDiagnosis diagnosis) {
     TermLocations& locations = diagnosis.locations;
     const std::string name = locations.namespace_name;
+    locations.has_outdated_map = trace_.shards_with_outdated_map.contains(name);
     if (trace_.unreadable_logs.empty()) {
       locations.min_provably_empty_term = 0;
     } else if (!diagnosis.is_binding_lost) {
@@ -338,14 +343,21 @@ class NamespaceRepair {
 
   Task<Status> AddSharedTransactions() {
     SharedTransactions transactions;
-    for (const auto& [name, plan] : plans_) {
-      transactions.AddSalvage(plan.salvage);
+    std::map<std::string, Salvage*> damaged_shards;
+    for (auto& [name, plan] : plans_) {
+      if (plan.salvage.losses.empty()) {
+        transactions.AddSalvage(plan.salvage);
+      } else {
+        damaged_shards[name] = &plan.salvage;
+      }
     }
-    if (!transactions.has_losses()) {
+    if (damaged_shards.empty()) {
       co_return Status();
     }
     for (const auto& [name, part] : trace_.transaction_parts) {
-      transactions.AddPendingPart(name, *part);
+      if (!damaged_shards.contains(name)) {
+        transactions.AddPendingPart(name, *part);
+      }
     }
     DEED_CHECK(moves_.has_value());
     DEED_CO_RETURN_IF_ERROR(co_await directory_.VisitRecentSegments(
@@ -353,7 +365,10 @@ class NamespaceRepair {
     for (const auto& [name, partners] : trace_.partner_tables) {
       transactions.AddPartners(name, partners);
     }
-    DEED_CO_ASSIGN_OR_RETURN(removed_parts_, co_await moves_->CompleteMoves(transactions));
+    DEED_CO_ASSIGN_OR_RETURN(removed_parts_, CompleteShares(damaged_shards, transactions));
+    DEED_CO_ASSIGN_OR_RETURN(std::vector<UnboundPart> unaccounted_parts,
+                             co_await moves_->CompleteMoves(transactions));
+    std::ranges::move(unaccounted_parts, std::back_inserter(removed_parts_));
     has_divided_transaction_ = !removed_parts_.empty() ||
                                !transactions.ListDividedTries().empty() ||
                                HasLossInSplitNamespace();

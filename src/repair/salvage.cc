@@ -264,58 +264,21 @@ class Salvager {
   std::string damaged_key_;  // Of the first checkpoint that made older objects necessary.
 };
 
-// S40: no name of an intent is bound before its resolution. So the resolution is lost.
-bool HasLaterPart(const NamespaceState& state, const pb::Intent& intent) {
-  const auto is_later = [&](const PartPointer& part) {
-    return part != nullptr && part->GetFields().GetBoundIndex() >= intent.first_version().index();
-  };
-  for (const std::string& prefix : intent.scope().prefixes()) {
-    for (auto entry = state.parts().lower_bound(GetFirstVisibleName(prefix));
-         entry != state.parts().end() && entry->second->name().starts_with(prefix); ++entry) {
-      if (is_later(entry->second)) {
-        return true;
-      }
-    }
-  }
-  return std::ranges::any_of(intent.scope().names(), [&](const std::string& name) {
-    return is_later(state.FindPart(name));
-  });
-}
-
-// Resolving such an intent a second time would remove or replace intact, later parts. MoveRepair
-// ends the intents of moves.
-Status RemoveOutdatedIntents(ShardReplica& replica) {
-  const NamespaceState& state = replica.state();
-  pb::SnapshotPiece piece;
-  std::set<uint64_t> try_ids;
-  for (const auto& [key, part] : state.parts()) {  // The intents precede their staged parts.
-    const std::string_view name = part->name();
-    if (!IsInternalName(name)) {
-      break;
-    }
-    if (pb::Intent intent; name.starts_with(kIntentPrefix)) {
-      ParseControlPart(*part, intent);
-      if (!intent.has_map() && !intent.has_transfer() && HasLaterPart(state, intent)) {
-        try_ids.insert(intent.try_id());
-        piece.add_removed_names(std::string(name));
-      }
-    } else if (name.starts_with(kStagedPrefix) && try_ids.contains(ParseTryId(name))) {
-      piece.add_removed_names(std::string(name));
-    }
-  }
-  return replica.ApplyPiece(DecodedPiece(std::move(piece)));
-}
-
 }  // namespace
 
 Task<Result<Salvage>> SalvageNamespace(FsckContext& context, TermLocations locations) {
   const uint64_t term = locations.last_term;
+  const bool has_outdated_map = locations.has_outdated_map;
   Salvager salvager(context, std::move(locations));
   DEED_CO_ASSIGN_OR_RETURN(Salvage salvage, co_await salvager.SalvageTerm(term));
-  DEED_CO_RETURN_IF_ERROR(co_await SalvageCatalogRuns(context, salvage));
-  if (!salvage.losses.empty()) {
-    DEED_CO_RETURN_IF_ERROR(RemoveOutdatedIntents(salvage.replica));
+  if (has_outdated_map && salvage.losses.empty()) {
+    const std::string& name = salvage.replica.id().namespace_name();
+    salvage.exact_index = salvage.replica.state().last_index();
+    salvage.losses.push_back({.namespace_name = name,
+                              .object_key = GetBindingKey(name),
+                              .message = "the share of this shard in a split or a join"});
   }
+  DEED_CO_RETURN_IF_ERROR(co_await SalvageCatalogRuns(context, salvage));
   co_return salvage;
 }
 

@@ -20,7 +20,8 @@ struct TermLocations {
   // without an entry in `logs` has no record, unless it precedes a snapshot.
   uint64_t min_provably_empty_term = UINT64_MAX;
   pb::BindingMarker marker = {};
-  uint64_t unloaded_term = 0;  // The one that an intact binding lists (S36), or 0.
+  uint64_t unloaded_term = 0;     // The one that an intact binding lists (S36), or 0.
+  bool has_outdated_map = false;  // The other shards show a split or a join that this one lacks.
 };
 
 struct Salvage {

@@ -123,6 +123,7 @@ SharedTransactions::Try* SharedTransactions::AddPart(const std::string& shard,
   } else if (pb::Decision decision; decision.ParseFromString(value)) {
     transaction.home = shard;
     transaction.is_committed = true;
+    transaction.has_all_shares = true;
     for (const std::string& name : decision.shards()) {
       transaction.shares.try_emplace(name);
     }
@@ -241,6 +242,34 @@ std::set<uint64_t> SharedTransactions::ListDividedTries() const {
     }
   }
   return try_ids;
+}
+
+std::vector<SharedTransactions::CompletableTry> SharedTransactions::ListCompletableTries() const {
+  std::vector<CompletableTry> completable_tries;
+  for (const auto& [try_id, transaction] : tries_) {
+    CompletableTry completable{try_id, transaction.home, transaction.is_decision_pending};
+    bool is_completable = transaction.is_committed;
+    for (const auto& [shard, share] : transaction.shares) {
+      const auto may_have_lost_share = [&](const std::string& damaged) {
+        return GetNamespaceOfShard(damaged) == GetNamespaceOfShard(shard) &&
+               !transaction.shares.contains(damaged) && !transaction.has_all_shares;
+      };
+      is_completable &=
+          std::ranges::none_of(std::views::keys(damaged_shards_), may_have_lost_share);
+      if (share.is_pending && share.intent) {
+        const pb::Intent& intent = completable.pending_intents[shard] = *share.intent;
+        is_completable &= !intent.has_map() && !intent.has_transfer() &&
+                          (intent.removed().prefixes().empty() || !damaged_shards_.contains(shard));
+      }
+      is_completable &= !(share.intent && HasLostPartner(transaction, shard, *share.intent));
+    }
+    Try completed = transaction;
+    completed.is_decision_pending = true;
+    if (is_completable && !completable.pending_intents.empty() && !FindCause(completed)) {
+      completable_tries.push_back(std::move(completable));
+    }
+  }
+  return completable_tries;
 }
 
 std::multimap<std::string, pb::Scope> SharedTransactions::ListPendingRemovals() const {

@@ -15,6 +15,14 @@ namespace deed {
 // Collects what intact records and states show of the transactions across shards. It does no I/O.
 class SharedTransactions {
  public:
+  // It has committed, and each of its shards has its intent or its resolution.
+  struct CompletableTry {
+    uint64_t id = 0;
+    std::string home;
+    bool has_decision = false;
+    std::map<std::string, pb::Intent> pending_intents = {};  // By shard.
+  };
+
   void AddSalvage(const Salvage& salvage);
   // `part` is an intent or a decision in the current state of `shard`.
   void AddPendingPart(const std::string& shard, const SerializedPart& part);
@@ -25,14 +33,15 @@ class SharedTransactions {
   // The repair has applied the share of the damaged `shard`, which has `partners` now.
   void AddResolution(uint64_t try_id, const std::string& shard, const PartnerTable& partners);
 
-  bool has_losses() const { return !damaged_shards_.empty(); }
-
   // Returns a loss for each other namespace of each transaction that may have been acknowledged,
   // and that will not take effect in all of its shards. The key is the damaged shard.
   std::multimap<std::string, RepairLoss> ListLosses() const;
 
   // Returns the ids of those transactions, and of such transactions within one namespace.
   std::set<uint64_t> ListDividedTries() const;
+
+  // Omits the moves, and the drops, whose undo only a leader's resolution creates.
+  std::vector<CompletableTry> ListCompletableTries() const;
 
   // Returns the names that the unresolved intents of those tries will remove, by shard.
   std::multimap<std::string, pb::Scope> ListPendingRemovals() const;
@@ -61,7 +70,8 @@ class SharedTransactions {
     std::map<std::string, Share> shares;  // By shard.
     bool is_committed = false;
     bool is_decision_pending = false;
-    uint64_t time_ms = 0;  // Of its newest record; the maximum while it is pending.
+    bool has_all_shares = false;  // A decision has listed them.
+    uint64_t time_ms = 0;         // Of its newest record; the maximum while it is pending.
   };
 
   // Returns null unless `part` is an intent or a decision.

@@ -34,6 +34,8 @@ class ShardReplica {
   void TolerateLostChanges() { tolerates_lost_changes_ = true; }
   // Returns true if the input since then has removed `part`, or a later part of its name.
   bool HasRemoved(const SerializedPart& part) const;
+  // Makes that true for the parts of `name` up to that bound index.
+  void RecordRemoval(const std::string& name, uint64_t max_bound_index);
 
   // Applies a piece of a snapshot or of a net delta.
   Status ApplyPiece(DecodedPiece piece);
@@ -67,7 +69,6 @@ class ShardReplica {
 
   Status ApplyChange(const pb::Change& change, const pb::Slot& slot);
   Status AdaptCatalogEdit(pb::CatalogEdit& edit);
-  void RecordRemoval(const std::string& name, uint64_t max_bound_index);
 
   ShardId id_;
   Role role_ = Role::kFollower;

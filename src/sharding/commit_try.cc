@@ -206,6 +206,7 @@ Task<Status> CommitTry::PrepareShare(const ShardId& shard, ShardShare& share, Ep
     PeerRequest request = CreateShardRequest(shard, id_);
     pb::ShardRequest::Prepare& prepare = *request.message.mutable_shard()->mutable_prepare();
     *prepare.mutable_intent() = share.intent;
+    prepare.mutable_intent()->set_staged_count(share.staged_parts.size());
     if (share.is_lock_deferred()) {
       DEED_CHECK(share.staged_parts.empty());
       contacted_shards_.push_back(shard);

@@ -10,6 +10,7 @@
 #include "base/logging.h"
 #include "base/names.h"
 #include "format/shard_name.h"
+#include "pool/generation_marker.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "sharding/participant.h"
@@ -295,8 +296,16 @@ Task<> Resharder::ChangeShardCount(SessionPointer session, ShardLeaderPointer sh
     co_return;  // The step of an earlier leader has been resolved.
   }
   const TimePoint start_time = runtime_.GetTime();
-  const Status status =
-      co_await RunReshard(dependencies_, session, shard, plan, start_time + kStepTimeout);
+  Status status;
+  if (const uint32_t generation = GetCurrentGeneration(old_map) + 1;
+      generation % kGenerationsPerMarker == 0) {
+    status = co_await CreateGenerationMarker(
+        pool_, std::string(GetNamespaceOfShard(shard->namespace_name())), generation,
+        start_time + kStepTimeout);
+  }
+  if (status.ok()) {
+    status = co_await RunReshard(dependencies_, session, shard, plan, start_time + kStepTimeout);
+  }
   const Duration duration = runtime_.GetTime() - start_time;
   if (status.ok()) {
     runtime_.Count<"shard.splits">(new_count > old_count ? 1 : 0);
