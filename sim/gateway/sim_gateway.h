@@ -42,6 +42,7 @@ class SimGateway {
   ~SimGateway();
 
   SimNode& node() { return node_; }
+  NodeService& service() { return service_; }
 
   // Runs on the node's runtime. An error stands for a 503.
   Task<Result<Outcome>> WriteObject(WriteTry write, std::chrono::milliseconds timeout);

@@ -71,7 +71,7 @@ Status ValidateControlPart(const SerializedPart& part) {
   if (name == kMapPartName) {
     pb::ShardMap map;
     is_valid = TryParse(part, map) && IsValidMap(map);
-  } else if (name == kPropertiesPartName) {
+  } else if (name == kPropertiesPartName || name.starts_with(kViewAttributesPrefix)) {
     pb::Properties properties;
     is_valid = TryParse(part, properties) && properties.has_version();
   } else if (name == kCutPartName) {

@@ -25,6 +25,7 @@ inline constexpr std::string_view kDecisionPrefix{"\0d", 2};
 inline constexpr std::string_view kFormerRunsPrefix{"\0f", 2};
 inline constexpr std::string_view kStagedPrefix{"\0s", 2};
 inline constexpr std::string_view kViewPrefix{"\0p", 2};
+inline constexpr std::string_view kViewAttributesPrefix{"\0q", 2};
 inline constexpr std::string_view kRetainedPrefix{"\0t", 2};  // Sorts after the others.
 
 inline bool IsInternalName(std::string_view name) { return name.starts_with('\0'); }

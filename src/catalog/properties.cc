@@ -67,6 +67,9 @@ MaybeRefusal SetNextProperties(const std::string& namespace_name, pb::Properties
   next.set_change_count(draft.properties().change_count() + 1);
   next.set_base_index(draft.properties().base_index());
   next.set_max_transferred_index(draft.properties().max_transferred_index());
+  next.set_recreation_count(draft.properties().recreation_count() +
+                            (draft.properties().is_deleted() && !next.is_deleted() ? 1 : 0));
+  next.clear_time_ms();  // The record sets it.
   draft.SetProperties(std::move(next));
   return std::nullopt;
 }
@@ -115,7 +118,15 @@ pb::Properties SummarizeProperties(const pb::Properties& stored) {
   summary.set_change_count(stored.change_count());
   summary.set_base_index(stored.base_index());
   summary.set_max_transferred_index(stored.max_transferred_index());
+  summary.set_transfer_time_ms(GetTransferTimeMs(stored));
+  summary.set_recreation_count(stored.recreation_count());
+  summary.set_is_renamed(stored.is_renamed());
   return summary;
+}
+
+uint64_t GetTransferTimeMs(const pb::Properties& stored) {
+  return stored.transfer_time_ms() == 0 && stored.base_index() > 0 ? stored.time_ms()
+                                                                   : stored.transfer_time_ms();
 }
 
 void ReplaceProperties(const PartTable& parts, const pb::Properties& properties, Change& change) {
@@ -133,8 +144,10 @@ MaybeRefusal ApplyToProperties(const pb::Operation& operation, int mutation_inde
     return refusal;
   }
   const bool is_deletion = mutation.type() == pb::Mutation::DELETE_NAMESPACE;
+  pb::Properties next = is_deletion ? CreateDeletion(draft) : mutation.properties();
+  next.set_transfer_time_ms(GetTransferTimeMs(draft.properties()));
   return SetNextProperties(
-      mutation.source_namespace(), is_deletion ? CreateDeletion(draft) : mutation.properties(),
+      mutation.source_namespace(), std::move(next),
       CreatePropertyVersion(operation, mutation_index, mutation.source_namespace()), draft);
 }
 
@@ -155,7 +168,9 @@ MaybeRefusal ApplyTransfer(const pb::Operation& operation, int mutation_index, D
   }
   source.ExchangeParts(target);
   pb::Properties next_of_source = is_exchange ? target.properties() : CreateDeletion(source);
+  next_of_source.set_is_renamed(!is_exchange);
   const auto set_next = [&](const std::string& name, pb::Properties next, Draft& draft) {
+    next.clear_transfer_time_ms();  // It is the time of this version.
     return SetNextProperties(name, std::move(next),
                              CreatePropertyVersion(operation, mutation_index, name), draft);
   };

@@ -11,9 +11,6 @@
 
 namespace deed {
 
-// A detail of the kNotFound of a read of the properties.
-struct DeletedNamespace {};
-
 // Sets no version.
 pb::Properties EncodeProperties(const NamespaceProperties& properties);
 
@@ -26,6 +23,10 @@ std::string DescribeAbsentProperties(const std::string& namespace_name,
 
 // Returns `stored` without the attributes, which no condition needs.
 pb::Properties SummarizeProperties(const pb::Properties& stored);
+
+// Returns the time at which a rename or an exchange has last replaced the parts of the namespace,
+// or 0. For a transfer of format version 4, it may be later.
+uint64_t GetTransferTimeMs(const pb::Properties& stored);
 
 // Makes `change`, which has `is_relocation`, replace the properties among `parts`.
 void ReplaceProperties(const PartTable& parts, const pb::Properties& properties, Change& change);

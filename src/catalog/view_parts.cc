@@ -1,6 +1,7 @@
 #include "catalog/view_parts.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bytes.h"
 #include "catalog/internal_parts.h"
@@ -42,6 +43,46 @@ std::string GetViewPartName(const pb::View& view) {
 
 PartPointer CreateViewPart(const pb::View& view) {
   return CreateControlPart(GetViewPartName(view), view);
+}
+
+const pb::Properties& GetViewProperties(const pb::View& view) {
+  return view.has_drop() ? view.drop().properties() : view.properties();
+}
+
+pb::Properties& GetMutableViewProperties(pb::View& view) {
+  return *(view.has_drop() ? view.mutable_drop()->mutable_properties() : view.mutable_properties());
+}
+
+std::string GetAttributesPartName(const pb::Properties& properties) {
+  return fmt::format("{}{}-{}", kViewAttributesPrefix, properties.change_count(),
+                     FormatVersion(properties.version()));
+}
+
+std::vector<PartPointer> CreateNewViewParts(const PartTable& table, pb::View view) {
+  if (GetViewProperties(view).attributes().empty()) {
+    return {CreateViewPart(view)};
+  }
+  pb::Properties& properties = GetMutableViewProperties(view);
+  const std::string name = GetAttributesPartName(properties);
+  PartPointer attributes =
+      table.FindResident(name) == nullptr ? CreateControlPart(name, properties) : nullptr;
+  properties.clear_attributes();
+  view.set_shares_attributes(true);
+  std::vector<PartPointer> parts = {CreateViewPart(view)};
+  if (attributes != nullptr) {
+    parts.push_back(std::move(attributes));
+  }
+  return parts;
+}
+
+void AddSharedAttributes(const PartTable& table, pb::View& view) {
+  if (!view.shares_attributes()) {
+    return;
+  }
+  if (const PartPointer part = table.FindResident(GetAttributesPartName(GetViewProperties(view)))) {
+    ParseControlPart(*part, GetMutableViewProperties(view));
+    view.clear_shares_attributes();
+  }
 }
 
 void VisitViews(const PartTable& table,
@@ -92,9 +133,13 @@ bool HasRetainedContent(const PartTable& table) {
   if (const PartPointer part = table.FindResident(kPropertiesPartName)) {
     ParseControlPart(*part, current);
   }
-  bool has_content = HasRetainedParts(table);
+  const auto is_replaced = [&](const PartPointer& attributes) {
+    return attributes->name() != GetAttributesPartName(current);
+  };
+  bool has_content = HasRetainedParts(table) ||
+                     FindWithPrefix(table, kViewAttributesPrefix, is_replaced) != nullptr;
   VisitViews(table, [&](const PartPointer& /*part*/, const pb::View& view) {
-    const pb::Properties& copy = view.has_drop() ? view.drop().properties() : view.properties();
+    const pb::Properties& copy = GetViewProperties(view);
     has_content |= copy.has_version() && copy.change_count() != current.change_count();
   });
   return has_content;

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "catalog/part_table.h"
 #include "format/shards.pb.h"
@@ -15,6 +16,19 @@ namespace deed {
 // Views sort by their position.
 std::string GetViewPartName(const pb::View& view);
 PartPointer CreateViewPart(const pb::View& view);
+
+// Returns the properties of the view's position. Only a view of the first shard has any.
+const pb::Properties& GetViewProperties(const pb::View& view);
+pb::Properties& GetMutableViewProperties(pb::View& view);
+
+// S145: the views of one version of the properties share the part with this name.
+std::string GetAttributesPartName(const pb::Properties& properties);
+
+// Returns the parts that add `view`, which has whole properties, to `table`.
+std::vector<PartPointer> CreateNewViewParts(const PartTable& table, pb::View view);
+
+// Makes the properties of `view` whole. It keeps `shares_attributes` if a repair has lost them.
+void AddSharedAttributes(const PartTable& table, pb::View& view);
 
 // Calls `visit` for each view, with the part that holds it.
 void VisitViews(const PartTable& table,

@@ -40,7 +40,10 @@ pb::Reply AnswerViewQuery(const NamespaceState& state, const pb::ViewQuery& quer
                             !state.timeline().IsAmbiguous(query.time_ms());
     if (!view.has_inheritance() &&
         (query.lists_views() || is_at_time || view.id() == query.view_id())) {
-      *fields.add_views() = view;
+      pb::View& copy = *fields.add_views() = view;
+      if (view.id() == query.view_id()) {
+        AddSharedAttributes(state.part_table(), copy);
+      }
     }
   });
   return reply;

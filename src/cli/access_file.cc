@@ -1,7 +1,10 @@
 #include "cli/access_file.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <toml++/toml.h>
 
+#include <set>
 #include <utility>
 
 #include "base/errors.h"
@@ -117,30 +120,47 @@ std::string_view GetSyntaxErrorCause(std::string_view description) {
   return description.substr(0, description.find_last_not_of(": ") + 1);
 }
 
-Status ParsePolicy(const std::string& text, AccessPolicy& policy) {
-  toml::table document;
+Result<toml::table> ParseAccessDocument(const std::string& text) {
   try {
-    document = toml::parse(text);
+    return toml::parse(text);
   } catch (const toml::parse_error& error) {
     return MakeLineError(error.source(),
                          fmt::format("invalid TOML at column {}: {}", error.source().begin.column,
                                      GetSyntaxErrorCause(error.description())));
   }
+}
+
+Status AddEntry(const toml::key& kind, const toml::key& name, const toml::node& node,
+                AccessPolicy& policy) {
+  DEED_ASSIGN_OR_RETURN(Entry entry, ParseEntry(name, node));
+  const Status status = kind == "tokens"
+                            ? policy.AddToken(entry.secret, std::move(entry.scope))
+                            : policy.AddGatewayKey(std::move(entry.secret), std::move(entry.scope));
+  return status.ok() ? status : MakeLineError(name.source(), status.message());
+}
+
+Status ParsePolicy(const std::string& text, AccessPolicy& policy) {
+  DEED_ASSIGN_OR_RETURN(const toml::table document, ParseAccessDocument(text));
   for (const auto& [kind, entries] : document) {
     if ((kind != "tokens" && kind != "s3-keys") || !entries.is_table()) {
       return MakeLineError(kind.source(), "expected a table [tokens.NAME] or [s3-keys.ID]");
     }
     for (const auto& [name, node] : *entries.as_table()) {
-      DEED_ASSIGN_OR_RETURN(Entry entry, ParseEntry(name, node));
-      const Status status =
-          kind == "tokens" ? policy.AddToken(entry.secret, std::move(entry.scope))
-                           : policy.AddGatewayKey(std::move(entry.secret), std::move(entry.scope));
-      if (!status.ok()) {
-        return MakeLineError(name.source(), status.message());
-      }
+      DEED_RETURN_IF_ERROR(AddEntry(kind, name, node, policy));
     }
   }
   return {};
+}
+
+// Returns the texts between quotes and spaces, except in the lines that are comments.
+std::set<std::string> FindPossibleSecrets(const std::string& text) {
+  std::set<std::string> secrets;
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    if (!ToStdView(absl::StripLeadingAsciiWhitespace(line)).starts_with('#')) {
+      secrets.merge(std::set<std::string>(absl::StrSplit(line, absl::ByAnyChar("\"' \t\r"))));
+    }
+  }
+  return secrets;
 }
 
 }  // namespace
@@ -151,6 +171,35 @@ Status ReadAccessFile(const std::string& path, AccessPolicy& policy) {
   policy.RequireToken();
   const Status status = ParsePolicy(text, policy);
   return status.ok() ? status : AddContext(status, "access file " + QuoteText(path));
+}
+
+void ApplyRevocations(const std::string& path, AccessPolicy& previous) {
+  const Result<std::string> text = ReadTextFile(path, kMaxAccessFileBytes);
+  if (!text.ok()) {
+    return;
+  }
+  const Result<toml::table> document = ParseAccessDocument(*text);
+  if (!document.ok()) {
+    AccessPolicy remaining = previous;
+    remaining.RetainSecrets(FindPossibleSecrets(*text));
+    if (!remaining.empty()) {
+      previous = std::move(remaining);
+    }
+    return;
+  }
+  std::set<std::string> secrets = FindPossibleSecrets(*text);
+  for (const auto& [kind, entries] : *document) {
+    if ((kind != "tokens" && kind != "s3-keys") || !entries.is_table()) {
+      continue;
+    }
+    for (const auto& [name, node] : *entries.as_table()) {
+      secrets.insert(node.at_path("secret").value_or(std::string()));  // It may have escapes.
+      if (AccessPolicy entry; AddEntry(kind, name, node, entry).ok()) {
+        previous.UpdateScopes(entry);
+      }
+    }
+  }
+  previous.RetainSecrets(secrets);
 }
 
 }  // namespace deed

@@ -109,8 +109,10 @@ void ApplyCredentials(Result<NodeCredentials> reloaded, NodeCredentials& credent
     loop.Invoke([&] { loop.Count<"api.reloads">(); });
     return;
   }
-  GetLogger().error("cannot reload a file, so the previous credentials stay in use for it: {}",
-                    error.message());
+  GetLogger().error(
+      "cannot reload a file, so the previous credentials stay in use unless they were removed from "
+      "it: {}",
+      error.message());
   loop.Invoke([&] { loop.Count<"api.failed_reloads">(); });
 }
 

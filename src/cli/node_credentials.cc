@@ -8,6 +8,19 @@
 #include "cli/program.h"
 
 namespace deed {
+namespace {
+
+Result<PolicyPointer> MergeCredentialSources(const CommonOptions& options, bool checks_gateway_keys,
+                                             const std::vector<AccessPolicy>& sources) {
+  const auto policy = std::make_shared<AccessPolicy>();
+  for (const AccessPolicy& source : sources) {
+    DEED_RETURN_IF_ERROR(policy->AddAll(source));
+  }
+  DEED_RETURN_IF_ERROR(checks_gateway_keys ? CheckGatewayKeys(options, *policy) : Status());
+  return PolicyPointer(policy);
+}
+
+}  // namespace
 
 void CredentialArguments::AddOptions(CLI::App& command) {
   AddTextOption(command, "--tls-certificate-file", tls.certificate_file, "FILE",
@@ -30,6 +43,7 @@ Result<NodeCredentials> CredentialArguments::Load(
     return MakeError(StatusCode::kInvalidArgument,
                      "--tls-certificate-file and --tls-key-file require each other");
   }
+  constexpr size_t kAccessFileIndex = 2;
   const std::vector<std::function<Status(AccessPolicy&)>> readers = {
       [&](AccessPolicy& source) -> Status {
         DEED_ASSIGN_OR_RETURN(const std::string token, GetToken(options));
@@ -51,8 +65,7 @@ Result<NodeCredentials> CredentialArguments::Load(
       [&](AccessPolicy& source) {
         return has_gateway ? gateway.AddKeys(generated_key, source) : Status();
       }};
-  const auto policy = std::make_shared<AccessPolicy>();
-  NodeCredentials credentials{.access = policy};
+  NodeCredentials credentials;
   for (size_t index = 0; index < readers.size(); ++index) {
     AccessPolicy& source = credentials.sources.emplace_back();
     if (const Status status = readers[index](source); !status.ok()) {
@@ -61,12 +74,21 @@ Result<NodeCredentials> CredentialArguments::Load(
       }
       credentials.reload_error = status;
       source = previous->sources[index];
+      if (index == kAccessFileIndex) {
+        ApplyRevocations(access_file, source);
+      }
     }
-    DEED_RETURN_IF_ERROR(policy->AddAll(source));
   }
-  if (has_gateway) {
-    DEED_RETURN_IF_ERROR(CheckGatewayKeys(options, *policy));
+  Result<PolicyPointer> policy = MergeCredentialSources(options, has_gateway, credentials.sources);
+  if (!policy.ok() && previous != nullptr) {
+    credentials.reload_error = policy.status();
+    for (size_t index = 0; index < readers.size(); ++index) {
+      credentials.sources[index].RetainCommonCredentials(previous->sources[index]);
+    }
+    // These credentials have passed the checks before.
+    policy = MergeCredentialSources(options, /*checks_gateway_keys=*/false, credentials.sources);
   }
+  DEED_ASSIGN_OR_RETURN(credentials.access, std::move(policy));
   if (!tls.key_file.empty()) {
     const Result<ServerCertificate> certificate = LoadServerCertificate(tls);
     if (!certificate.ok() && previous == nullptr) {

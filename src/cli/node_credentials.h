@@ -16,14 +16,14 @@ struct NodeCredentials {
   PolicyPointer access;
   std::optional<ServerCertificate> certificate;
   std::vector<AccessPolicy> sources = {};  // What each file has added to `access`.
-  Status reload_error = {};                // Of a file that has kept its previous credentials.
+  Status reload_error = {};                // Of a file whose new credentials are ignored.
 };
 
 struct CredentialArguments {
   void AddOptions(CLI::App& command);
 
   // Reads all files. `generated_key` serves a gateway that has no other key. With `previous`, an
-  // invalid file keeps its credentials, so that it prevents no revocation in another.
+  // invalid file or a conflict between the files only prevents new credentials, and no revocation.
   Result<NodeCredentials> Load(const CommonOptions& options, const GatewayArguments& gateway,
                                const std::optional<GatewayCredentials>& generated_key,
                                const NodeCredentials* previous = nullptr) const;

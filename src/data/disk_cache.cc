@@ -30,9 +30,9 @@ constexpr uint64_t kQueuedBytesPerRange = 256;
 // A larger read gains little from the memory cache, since the kernel caches the files.
 constexpr uint64_t kMaxPromotedBytes = uint64_t{256} << 10;
 
-uint64_t ComputeGeneration(std::string_view pool_id, uint64_t erasure_count) {
+uint64_t ComputeGeneration(std::string_view pool_id, uint64_t erasure_id) {
   const Sha256Digest digest =
-      ComputeSha256(fmt::format("{} {} {}", kRegionLayoutVersion, erasure_count, pool_id));
+      ComputeSha256(fmt::format("{} {} {}", kRegionLayoutVersion, erasure_id, pool_id));
   return ParseBigEndian(ViewBytes(digest).substr(0, sizeof(uint64_t)));
 }
 
@@ -265,9 +265,8 @@ Task<> DiskCache::PollErasures() {
     const Result<Revision<pb::CollectorState>> state =
         co_await ReadRegister<pb::CollectorState>(pool_, kCollectorStateKey, next_time);
     const Generation generation =
-        state.ok()
-            ? ComputeGeneration(pool_.guard->pool_id(), state->value.finished_erasure_count())
-            : generation_;
+        state.ok() ? ComputeGeneration(pool_.guard->pool_id(), state->value.finished_erasure_id())
+                   : generation_;
     if (generation_ && generation != generation_) {
       runtime_.Count<"disk_cache.erasures">();
       queue_.clear();

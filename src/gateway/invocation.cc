@@ -7,7 +7,9 @@
 #include <algorithm>
 #include <array>
 
+#include "base/bytes.h"
 #include "net/url.h"
+#include "runtime/hash.h"
 
 namespace deed {
 namespace {
@@ -32,6 +34,12 @@ std::optional<uint32_t> ParseTryNumber(std::string_view header) {
   return std::nullopt;
 }
 
+uint64_t ComputeCallDigest(const Invocation& invocation) {
+  const Sha256Digest digest =
+      ComputeSha256(fmt::format("{}/{}", invocation.bucket, invocation.key));
+  return ParseBigEndian(ViewBytes(digest).substr(0, sizeof(uint64_t)));
+}
+
 }  // namespace
 
 std::optional<Invocation> Invocation::Find(const S3Request& request) {
@@ -41,7 +49,8 @@ std::optional<Invocation> Invocation::Find(const S3Request& request) {
     // The SDK numbers only its own tries, and the query of a presigned URL differs between tries.
     return Invocation{.key = fmt::format("CALL {} {}", PercentEncode(request.key), call_id),
                       .signing_time_ms = request.signing_time_ms.value_or(
-                          request.exchange.GetLoop().GetWallTimeMs())};
+                          request.exchange.GetLoop().GetWallTimeMs()),
+                      .bucket = request.bucket};
   }
   const std::string_view id = FindHeader(head.headers, "amz-sdk-invocation-id").value_or("");
   if (id.empty() || !request.signing_time_ms || head.method == "GET" || head.method == "HEAD") {
@@ -63,7 +72,8 @@ std::optional<Invocation> Invocation::Find(const S3Request& request) {
       .may_collide =
           std::ranges::any_of(kAgentsWithCollidingIds, has_agent) && !query.contains("uploadId="),
       // With the usual window, a short receipt retention would fail all of its first tries too.
-      .retry_window_ms = has_agent(kCrtAgent) ? 1 : kRetryWindowMs};
+      .retry_window_ms = has_agent(kCrtAgent) ? 1 : kRetryWindowMs,
+      .bucket = request.bucket};
 }
 
 // The times are the client's, so that a try that was delayed on its way or in a paused node is
@@ -90,7 +100,7 @@ bool Invocation::HasOperationId(const OperationId& id) const {
 }
 
 uint64_t RetryTable::RecordTry(const Invocation& invocation) {
-  const uint64_t digest = invocation.DeriveOperationId(0).GetKeyDigest().value_or(0);
+  const uint64_t digest = ComputeCallDigest(invocation);
   const uint64_t start_time_ms = invocation.GetMinTryTimeMs();
   const std::scoped_lock lock(mutex_);
   if (const auto [entry, is_new] = start_times_ms_.try_emplace(digest, start_time_ms); !is_new) {
@@ -105,7 +115,7 @@ uint64_t RetryTable::RecordTry(const Invocation& invocation) {
 }
 
 std::optional<uint64_t> RetryTable::FindStartTimeMs(const Invocation& invocation) {
-  const uint64_t digest = invocation.DeriveOperationId(0).GetKeyDigest().value_or(0);
+  const uint64_t digest = ComputeCallDigest(invocation);
   const std::scoped_lock lock(mutex_);
   const auto entry = start_times_ms_.find(digest);
   return entry == start_times_ms_.end() ? std::nullopt : std::optional(entry->second);

@@ -54,6 +54,8 @@ struct Invocation {
   // generator that fork() copies. A receipt then does not prove that this call was executed.
   bool may_collide = false;
   uint64_t retry_window_ms = kRetryWindowMs;  // Applies unless `try_number` is 1.
+  // `key` omits it, because each namespace has its own receipts.
+  std::string bucket = {};
 };
 
 // When the calls that have needed a retry began. A request does not state that, and a client may
@@ -71,7 +73,7 @@ class RetryTable {
  private:
   const size_t max_call_count_;
   std::mutex mutex_;
-  absl::flat_hash_map<uint64_t, uint64_t> start_times_ms_;  // By the digest of the key.
+  absl::flat_hash_map<uint64_t, uint64_t> start_times_ms_;  // By a digest of the call.
   std::deque<uint64_t> insertion_order_;
 };
 

@@ -17,10 +17,33 @@ namespace deed {
 namespace {
 
 // The tries of one `invocation` get the same id.
-std::string CreateUploadId(const S3Request& request, const std::optional<Invocation>& invocation) {
-  return EncodeHex(
+std::string CreateUploadId(const S3Request& request, const std::optional<Invocation>& invocation,
+                           const pb::Properties& bucket) {
+  std::string id = EncodeHex(
       ViewBytes(invocation ? CopyBytes<kUploadIdBytes>(ViewBytes(ComputeSha256(invocation->key)))
                            : request.exchange.GetLoop().GenerateBytes<kUploadIdBytes>()));
+  const std::string suffix = GetUploadIdSuffix(bucket);
+  return id.replace(id.size() - suffix.size(), suffix.size(), suffix);
+}
+
+// The deletion or the rename of a bucket ends its uploads, but leaves their parts stored.
+Task<Result<bool>> IsUploadOfBucket(const PoolClient& client, const std::string& bucket,
+                                    const std::string& upload_id) {
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties, co_await client.ReadProperties(bucket));
+  co_return IsUploadCurrent(upload_id, properties);
+}
+
+// Aborts the upload if its bucket is gone. A transaction that needs its record is then refused,
+// unless it repeats one that has committed.
+Task<Status> AbortUploadOfDeletedBucket(const PoolClient& client, const std::string& bucket,
+                                        const std::string& upload_id, const UploadNames& names) {
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_current,
+                           co_await IsUploadOfBucket(client, bucket, upload_id));
+  if (is_current) {
+    co_return Status();
+  }
+  const PoolClient plain_client = client.WithoutInvocation();
+  co_return (co_await plain_client.Commit(names.BuildAbort())).status();
 }
 
 // The result is empty for an upload that has ended.
@@ -104,8 +127,13 @@ Task<Result<std::string>> PoolBackend::CreateUpload(const S3Request& request,
   const bool has_unique_id = GetClient(request).HasUniqueInvocationId();
   const PoolClient client =
       has_unique_id ? GetClient(request) : GetClient(request).WithoutInvocation();
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties bucket,
+                           co_await client.ReadProperties(request.bucket));
+  if (bucket.is_deleted()) {
+    co_return MakeNoSuchBucketError(request.bucket);
+  }
   const std::string upload_id =
-      CreateUploadId(request, has_unique_id ? Invocation::Find(request) : std::nullopt);
+      CreateUploadId(request, has_unique_id ? Invocation::Find(request) : std::nullopt, bucket);
   DEED_CO_ASSIGN_OR_RETURN(const UploadNames names,
                            UploadNames::Create(request.bucket, request.key, upload_id));
   DEED_CO_ASSIGN_OR_RETURN(Upload no_files, client.CreateEmptyUpload());
@@ -128,6 +156,8 @@ Task<Result<S3ObjectInfo>> PoolBackend::UploadPart(const S3Request& request, std
   const PoolClient client = GetClient(request);
   DEED_CO_ASSIGN_OR_RETURN(const std::string manifest_id,
                            co_await client.GetManifestId(part.upload));
+  DEED_CO_RETURN_IF_ERROR(
+      co_await AbortUploadOfDeletedBucket(client, request.bucket, upload_id, names));
   DEED_CO_ASSIGN_OR_RETURN(const Upload no_files, client.CreateEmptyUpload());
   const S3PartReference reference{part_number, FormatPartEtag(part_number, manifest_id),
                                   body.GetVerifiedChecksums()};
@@ -188,7 +218,9 @@ Task<Result<std::vector<S3Part>>> PoolBackend::ListParts(const S3Request& reques
   DEED_CO_ASSIGN_OR_RETURN(
       auto parts, co_await ListUploadedParts(client, names, GetCodec(names.namespace_name)));
   DEED_CO_ASSIGN_OR_RETURN(const bool is_unfinished, co_await HasRecord(client, names));
-  if (!is_unfinished) {
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_current,
+                           co_await IsUploadOfBucket(client, request.bucket, upload_id));
+  if (!is_unfinished || !is_current) {
     co_return MakeNoSuchUploadError();
   }
   co_return parts;
@@ -208,6 +240,8 @@ Task<Result<S3ObjectInfo>> PoolBackend::CompleteUpload(const S3Request& request,
   DEED_CO_ASSIGN_OR_RETURN(const UploadNames names,
                            UploadNames::Create(request.bucket, request.key, upload_id));
   const PoolClient client = GetClient(request);
+  DEED_CO_RETURN_IF_ERROR(
+      co_await AbortUploadOfDeletedBucket(client, request.bucket, upload_id, names));
   const EtagCodec codec = GetCodec(names.namespace_name);
   DEED_CO_ASSIGN_OR_RETURN(const auto parts, co_await ListUploadedParts(client, names, codec));
   if (const Status mismatch = SelectParts(references, parts).status(); !mismatch.ok()) {
@@ -265,8 +299,11 @@ Task<Result<S3ObjectInfo>> PoolBackend::CompleteUpload(const S3Request& request,
 Task<Status> PoolBackend::AbortUpload(const S3Request& request, std::string upload_id) {
   DEED_CO_ASSIGN_OR_RETURN(const UploadNames names,
                            UploadNames::Create(request.bucket, request.key, upload_id));
+  const PoolClient client = GetClient(request);
+  DEED_CO_RETURN_IF_ERROR(
+      co_await AbortUploadOfDeletedBucket(client, request.bucket, upload_id, names));
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
-                           co_await CommitToUpload(GetClient(request), names.BuildAbort()));
+                           co_await CommitToUpload(client, names.BuildAbort()));
   co_return CheckCommitted(outcome);
 }
 
@@ -274,6 +311,11 @@ Task<Status> PoolBackend::AbortUpload(const S3Request& request, std::string uplo
 // it reads.
 Task<Result<S3UploadPage>> PoolBackend::ListUploads(const S3Request& request, S3UploadQuery query) {
   const PoolClient client = GetClient(request);
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties bucket,
+                           co_await client.ReadProperties(request.bucket));
+  if (bucket.is_deleted()) {
+    co_return MakeNoSuchBucketError(request.bucket);
+  }
   ListOptions options{.prefix = std::string(kRecordPrefix) + query.prefix,
                       .limit = query.max_count + 1};
   std::pair<std::string, std::string> marker;
@@ -292,7 +334,8 @@ Task<Result<S3UploadPage>> PoolBackend::ListUploads(const S3Request& request, S3
     for (const PartInfo& record : records.parts) {
       const S3UploadInfo upload = DescribeRecord(record);
       const std::pair position(upload.key, upload.upload_id);
-      if (position > marker && upload.key.starts_with(query.prefix)) {
+      if (position > marker && upload.key.starts_with(query.prefix) &&
+          IsUploadCurrent(upload.upload_id, bucket)) {
         uploads.emplace(position, upload);
       }
       if (uploads.size() > query.max_count + 1) {

@@ -27,11 +27,11 @@ uint64_t TakeStartTimeMs(std::string& revision) {
 
 Task<Result<PartPage>> ListBucketPage(PoolClient client, std::string bucket, ListOptions options,
                                       std::chrono::milliseconds retention) {
-  const uint64_t now_ms = client.GetRuntime().GetWallTimeMs();
+  const uint64_t now_ms = client.GetCorrectedTimeMs();
   uint64_t start_time_ms = options.revision.empty() ? now_ms : TakeStartTimeMs(options.revision);
   Result<PartPage> page = co_await client.ListParts(bucket, options);
   if (page.code() == StatusCode::kExpired) {
-    if (client.GetRuntime().GetWallTimeMs() < start_time_ms + retention.count()) {
+    if (client.GetCorrectedTimeMs() < start_time_ms + retention.count()) {
       co_return MakeS3Error(S3ErrorCode::kInvalidArgument, "continuation-token has expired: {}",
                             page.status().message());
     }

@@ -9,21 +9,64 @@
 #include "gateway/stored_checksums.h"
 #include "gateway/write_markers.h"
 #include "library/request_monitor.h"
+#include "s3_server/s3_server.h"
 
 namespace deed {
+namespace {
+
+// For an object whose ETag is no MD5 digest, rclone compares the digest in this header. It sends
+// the header only with a multipart upload, and otherwise takes objects of equal size for equal.
+void AddRcloneChecksum(const HttpHeaders& request_headers, Attributes& attributes) {
+  const std::optional<std::string_view> digest = FindHeader(request_headers, "Content-MD5");
+  if (digest && FindHeader(request_headers, "User-Agent").value_or("").starts_with("rclone/")) {
+    attributes.emplace("x-amz-meta-md5chksum", *digest);
+  }
+}
+
+// A namespace is listed, and can be exchanged, once it has had a part. It gets no properties, which
+// would refuse those of a restore or a rename.
+Task<Status> MarkBucketWritten(const PoolClient& client, const std::string& bucket) {
+  constexpr const char* kName = ".deed-create-bucket";
+  DEED_CO_ASSIGN_OR_RETURN(Upload no_files, client.CreateEmptyUpload());
+  std::vector<Mutation> mutations = {Put{bucket, kName, std::move(no_files)},
+                                     Remove{bucket, kName}};
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await client.Commit(std::move(mutations)));
+  // A deletion since the caller's read follows the creation.
+  co_return outcome.reason == Reason::kNotFound || outcome.reason == Reason::kAlreadyExists
+      ? Status()
+      : CheckCommitted(outcome);
+}
+
+Task<Status> RecreateBucket(const PoolClient& client, const std::string& bucket,
+                            const pb::Properties& deletion) {
+  DEED_CO_RETURN_IF_ERROR(co_await client.EndDeletion(GetUploadNamespace(bucket)));
+  DEED_CO_RETURN_IF_ERROR(co_await client.EndDeletion(GetMarkerNamespace(bucket)));
+  SetProperties creation{bucket, {}};
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await client.Commit({creation}));
+  if (outcome.reason == Reason::kDelimiterInUse) {  // The shards are not joined yet.
+    creation.properties.shard_key_delimiter = deletion.shard_key_delimiter();
+    DEED_CO_ASSIGN_OR_RETURN(outcome, co_await client.Commit({creation}));
+  }
+  co_return outcome.kind == OutcomeKind::kCommitted || outcome.reason == Reason::kAlreadyExists
+      ? Status()
+      : Status(StatusCode::kUnavailable, outcome.message);
+}
+
+}  // namespace
 
 std::optional<std::string> PoolBackend::FindSecretKey(std::string_view access_key_id) {
   const AccessPolicy::GatewayKey* key = options_.access->FindGatewayKey(access_key_id);
   return key != nullptr ? std::optional(key->secret) : std::nullopt;
 }
 
-// A reload may have removed the key since the request was authenticated.
+// A reload may have removed the key, or replaced its secret, since the request was authenticated.
 Status PoolBackend::CheckAccess(const S3Request& request, const std::string& bucket,
                                 bool is_write) {
   const AccessPolicy::GatewayKey* key = options_.access->FindGatewayKey(request.access_key_id);
   const Status status =
-      key != nullptr ? key->scope->Check(is_write ? Permission::kWrite : Permission::kRead, bucket)
-                     : Status(StatusCode::kPermissionDenied, "the access key was revoked");
+      key != nullptr && key->secret == request.secret_key
+          ? key->scope->Check(is_write ? Permission::kWrite : Permission::kRead, bucket)
+          : Status(StatusCode::kPermissionDenied, "the access key was revoked");
   return status.ok() ? status : MakeS3Error(S3ErrorCode::kAccessDenied, status.message());
 }
 
@@ -86,8 +129,8 @@ Task<Status> PoolBackend::AdmitRequest(const S3Request& request) {
           options_.access->FindGatewayKey(request.access_key_id)) {
     trace.principal = key->scope->principal;
     if (key->scope->HasRateLimit()) {
-      const bool transfers_files = !request.key.empty() && (method == "PUT" || method == "GET");
-      status = co_await rate_limiter_.WaitForTurn(key->scope, transfers_files, deadline, trace);
+      status = co_await rate_limiter_.WaitForTurn(key->scope, request.transfers_content, deadline,
+                                                  trace);
     }
   }
   if (status.ok()) {
@@ -95,10 +138,18 @@ Task<Status> PoolBackend::AdmitRequest(const S3Request& request) {
     status = co_await service_.AdmitRequest(std::move(flow), deadline,
                                             [&exchange] { return exchange.HasClientLeft(); });
   }
+  if (status.ok()) {  // The waits may have lasted until after a reload.
+    status = request.bucket.empty() ? Status() : CheckAccess(request, request.bucket, is_write);
+  }
   if (is_write && !status.ok()) {
     GetClient(request).RecordFailedRetry();
   }
   co_return status;
+}
+
+Task<bool> PoolBackend::IsBucketAbsent(const S3Request& request, std::string bucket) {
+  const Result<bool> is_deleted = co_await GetClient(request).IsDeleted(std::move(bucket));
+  co_return is_deleted.ok() && *is_deleted;
 }
 
 Task<Result<std::vector<S3BucketInfo>>> PoolBackend::ListBuckets(const S3Request& request) {
@@ -119,25 +170,36 @@ Task<Result<S3BucketInfo>> PoolBackend::GetBucket(const S3Request& request) {
   const PoolClient client = GetClient(request);
   DEED_CO_ASSIGN_OR_RETURN(const bool is_deleted, co_await client.IsDeleted(request.bucket));
   if (is_deleted) {
-    co_return MakeS3Error(S3ErrorCode::kNoSuchBucket,
-                          "the bucket's namespace is deleted; CreateBucket creates it again");
+    co_return MakeNoSuchBucketError(request.bucket);
   }
   co_return S3BucketInfo{request.bucket};
 }
 
-// Any operation makes ListBuckets show the namespace.
 Task<Status> PoolBackend::CreateBucket(const S3Request& request) {
-  // It changes no part, so its outcome does not matter, and a retry may execute it again.
+  // It changes no part, so a retry may execute it again.
   const PoolClient client = GetClient(request).WithoutInvocation();
-  DEED_CO_ASSIGN_OR_RETURN(const bool is_deleted, co_await client.IsDeleted(request.bucket));
-  const Mutation mutation = is_deleted ? Mutation(SetProperties{request.bucket, {}})
-                                       : Mutation(Require{request.bucket, "any"});
-  co_return (co_await client.Commit({mutation})).status();
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
+                           co_await client.ReadProperties(request.bucket));
+  // Clients such as rclone send it before each upload, and a late upload must be refused.
+  if (properties.is_renamed()) {
+    co_return MakeS3Error(S3ErrorCode::kBucketAlreadyExists,
+                          "namespace {} was renamed; `deed set-properties` creates it again",
+                          QuoteText(request.bucket));
+  }
+  if (properties.is_deleted()) {
+    co_return co_await RecreateBucket(client, request.bucket, properties);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const PartPage page,
+                           co_await client.ListParts(request.bucket, {.limit = 1}));
+  if (properties.has_version() || !page.parts.empty()) {
+    co_return Status();
+  }
+  DEED_CO_RETURN_IF_ERROR(ValidateBucketName(request.bucket));
+  co_return co_await MarkBucketWritten(client, request.bucket);
 }
 
 Task<Status> PoolBackend::DeleteBucket(const S3Request& request) {
-  DEED_CO_ASSIGN_OR_RETURN(const PartPage page,
-                           co_await GetClient(request).ListParts(request.bucket, {.limit = 1}));
+  DEED_CO_ASSIGN_OR_RETURN(const PartPage page, co_await ListExistingBucket(request, {.limit = 1}));
   co_return page.parts.empty()
       ? Status()
       : MakeS3Error(S3ErrorCode::kBucketNotEmpty, "the bucket has objects");
@@ -160,6 +222,7 @@ Task<Result<S3ObjectInfo>> PoolBackend::PutObject(const S3Request& request, S3Bo
   }
   Attributes attributes = EncodeMetadata(metadata);
   AddChecksums(checksums, *manifest_id, attributes);
+  AddRcloneChecksum(request.exchange.GetRequest().headers, attributes);
   std::vector<Mutation> mutations;
   AppendMatchCondition(request, condition, mutations);
   mutations.emplace_back(Put{.namespace_name = request.bucket,
@@ -207,6 +270,10 @@ Task<Result<S3Object>> PoolBackend::GetObject(const S3Request& request,
   S3Object object{.info = GetCodec(request.bucket).DescribePart(part->info),
                   .offset = interval.begin,
                   .length = interval.end - interval.begin};
+  DEED_CO_ASSIGN_OR_RETURN(
+      const BucketTransfer transfer,
+      co_await transfers_.FindTransfer(GetClient(request), request.bucket, {&part->info, 1}));
+  object.info.modified_time_ms = transfer.GetModifiedTimeMs(part->info);
   object.info.metadata = DecodeMetadata(part->attributes);
   object.checksums = GetChecksums(*part);
   const bool is_guessed = stream != nullptr && guess->info.version == part->info.version;
@@ -237,34 +304,78 @@ Task<Result<S3ObjectInfo>> PoolBackend::CopyObject(const S3Request& request, S3C
 
 Task<Result<std::vector<DeleteFailure>>> PoolBackend::DeleteObjects(const S3Request& request,
                                                                     std::vector<std::string> keys) {
+  const PoolClient client = GetClient(request);
+  // The leader accepts the removal of an absent name also in a deleted namespace. That has no
+  // effect, so the request does not depend on this read.
+  const Result<pb::Properties> properties = co_await service_.ReadStoredProperties(
+      request.bucket, service_.GetDeadline(options_.timeout / 10));
+  const bool is_deleted = properties.ok() && properties->is_deleted();
+  // Another call may share a colliding id, so such a request only gets the state that it asks for.
+  if (is_deleted && (client.HasUniqueInvocationId() || !client.HasInvocationId())) {
+    DEED_CO_ASSIGN_OR_RETURN(const auto earlier_outcome,
+                             co_await client.AbortEarlierTries(request.bucket));
+    if (!earlier_outcome) {
+      co_return MakeNoSuchBucketError(request.bucket);
+    }
+  }
   std::vector<Mutation> mutations;
   mutations.reserve(keys.size());
   for (std::string& key : keys) {
     mutations.emplace_back(
         Remove{.namespace_name = request.bucket, .name = std::move(key), .ignore_missing = true});
   }
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
-                           co_await GetClient(request).Commit(std::move(mutations)));
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await client.Commit(std::move(mutations)));
   DEED_CO_RETURN_IF_ERROR(CheckCommitted(outcome));
   co_return std::vector<DeleteFailure>();
 }
 
+// A deleted namespace lists as empty, for which a sync would delete all files of its mirror.
+Task<Result<PartPage>> PoolBackend::ListExistingBucket(const S3Request& request,
+                                                       ListOptions options) {
+  const PoolClient client = GetClient(request);
+  // Each deletion since this count was read has either lasted, or raised the count.
+  uint32_t recreation_count = 0;
+  for (const TimePoint deadline = service_.GetDeadline(options_.timeout);
+       service_.runtime().GetTime() < deadline;) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        PartPage page,
+        co_await ListBucketPage(client, request.bucket, options, service_.GetCollectorRetention()));
+    if (!page.parts.empty() || !page.common_prefixes.empty()) {
+      co_return page;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
+                             co_await client.ReadProperties(request.bucket));
+    if (properties.is_deleted()) {
+      co_return MakeNoSuchBucketError(request.bucket);
+    }
+    if (std::exchange(recreation_count, properties.recreation_count()) ==
+        properties.recreation_count()) {
+      co_return page;
+    }
+  }
+  co_return MakeError(StatusCode::kUnavailable, "bucket {} keeps being deleted and created",
+                      QuoteText(request.bucket));
+}
+
 Task<Result<S3ListPage>> PoolBackend::ListObjects(const S3Request& request, S3ListQuery query) {
   if (query.max_entry_count == 0) {
+    DEED_CO_RETURN_IF_ERROR((co_await GetBucket(request)).status());
     co_return S3ListPage();
   }
   ListOptions options{std::move(query.prefix), std::move(query.start_after), query.max_entry_count,
                       std::move(query.delimiter)};
   options.revision = std::move(query.revision);
+  DEED_CO_ASSIGN_OR_RETURN(PartPage parts,
+                           co_await ListExistingBucket(request, std::move(options)));
   DEED_CO_ASSIGN_OR_RETURN(
-      PartPage parts,
-      co_await ListBucketPage(GetClient(request), request.bucket, std::move(options),
-                              service_.GetCollectorRetention()));
+      const BucketTransfer transfer,
+      co_await transfers_.FindTransfer(GetClient(request), request.bucket, parts.parts));
   S3ListPage page{.common_prefixes = std::move(parts.common_prefixes),
                   .revision = std::move(parts.revision)};
   const EtagCodec codec = GetCodec(request.bucket);
   for (const PartInfo& part : parts.parts) {
     page.objects.push_back({part.name, codec.DescribePart(part)});
+    page.objects.back().info.modified_time_ms = transfer.GetModifiedTimeMs(part);
   }
   if (parts.is_truncated) {
     page.next_start_after =

@@ -10,6 +10,7 @@
 #include "gateway/object_mapping.h"
 #include "gateway/object_streams.h"
 #include "gateway/pool_client.h"
+#include "gateway/transfer_times.h"
 #include "server/credential_limiter.h"
 
 namespace deed {
@@ -35,6 +36,7 @@ class PoolBackend final : public S3Backend {
   Status CheckAccess(const S3Request& request, const std::string& bucket, bool is_write) override;
   void RecordResult(const HttpRequestHead& head, const Status& status) override;
   Task<Status> AdmitRequest(const S3Request& request) override;
+  Task<bool> IsBucketAbsent(const S3Request& request, std::string bucket) override;
 
   Task<Result<std::vector<S3BucketInfo>>> ListBuckets(const S3Request& request) override;
   Task<Result<S3BucketInfo>> GetBucket(const S3Request& request) override;
@@ -77,9 +79,13 @@ class PoolBackend final : public S3Backend {
             retries_,
             options_.timeout,
             request.exchange.GetCaller(HalfClosePolicy::kReject),
-            &request.exchange.trace()};
+            &request.exchange.trace(),
+            [this, &request] { return CheckAccess(request, request.bucket, /*is_write=*/true); }};
   }
   EtagCodec GetCodec(const std::string& namespace_name) const { return {pool_id_, namespace_name}; }
+
+  // An empty page is that of a bucket that has existed at the instant of the page.
+  Task<Result<PartPage>> ListExistingBucket(const S3Request& request, ListOptions options);
 
   // Appends the mutation that checks the If-Match of `condition` on the request's key, if any.
   void AppendMatchCondition(const S3Request& request, const S3WriteCondition& condition,
@@ -98,6 +104,7 @@ class PoolBackend final : public S3Backend {
   GatewayOptions options_;
   LogThrottle denial_warnings_;
   RetryTable retries_;
+  TransferCache transfers_;
 };
 
 }  // namespace deed

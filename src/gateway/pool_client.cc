@@ -1,12 +1,13 @@
 #include "gateway/pool_client.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/errors.h"
-#include "catalog/properties.h"
 #include "deed/limits.h"
 #include "gateway/object_mapping.h"
+#include "gateway/stored_checksums.h"
 #include "runtime/request_trace.h"
 #include "s3_server/s3_error.h"
 
@@ -30,6 +31,18 @@ std::optional<BoundName> FindTarget(const Mutation& mutation) {
 bool HasLostUpload(const Mutation& mutation) {
   const auto* put = std::get_if<Put>(&mutation);
   return put != nullptr && put->upload != nullptr && put->upload->is_lost();
+}
+
+// Returns the gateway's own namespaces in which `mutations` put a part, by the mutation's index.
+std::map<size_t, std::string> FindStateNamespaces(const std::vector<Mutation>& mutations) {
+  std::map<size_t, std::string> names;
+  for (size_t index = 0; index < mutations.size(); ++index) {
+    if (const auto* put = std::get_if<Put>(&mutations[index]);
+        put != nullptr && put->namespace_name.contains('/') && !put->if_version) {
+      names[index] = put->namespace_name;
+    }
+  }
+  return names;
 }
 
 // Try number n uses at most the first n generations.
@@ -66,13 +79,15 @@ Result<Outcome> PoolClient::RequireFinalOutcome(Result<Outcome> outcome) {
 
 PoolClient::PoolClient(NodeService& service, std::shared_ptr<MemoryAccount> account,
                        std::optional<Invocation> invocation, RetryTable& retries,
-                       std::chrono::milliseconds timeout, Caller* caller, RequestTrace* trace)
+                       std::chrono::milliseconds timeout, Caller* caller, RequestTrace* trace,
+                       std::function<Status()> check_access)
     : service_(service),
       account_(std::move(account)),
       timeout_(timeout),
       retries_(&retries),
       caller_(caller),
       trace_(trace),
+      check_access_(std::move(check_access)),
       invocation_(std::move(invocation)) {
   if (invocation_ && !invocation_->may_collide && invocation_->try_number != 1) {
     invocation_->start_time_ms = retries.RecordTry(*invocation_);
@@ -122,13 +137,26 @@ Task<Result<PartPage>> PoolClient::ListParts(std::string namespace_name,
 }
 
 Task<Result<bool>> PoolClient::IsDeleted(std::string namespace_name) const {
-  const Status status =
-      (co_await service_.GetProperties(std::move(namespace_name), service_.GetDeadline(timeout_)))
-          .status();
-  if (!status.ok() && status.code() != StatusCode::kNotFound) {
-    co_return status;
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
+                           co_await ReadProperties(std::move(namespace_name)));
+  co_return properties.is_deleted();
+}
+
+Task<Result<pb::Properties>> PoolClient::ReadProperties(std::string namespace_name) const {
+  return service_.ReadStoredProperties(std::move(namespace_name), service_.GetDeadline(timeout_));
+}
+
+Task<Status> PoolClient::EndDeletion(std::string namespace_name) const {
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_deleted, co_await IsDeleted(namespace_name));
+  if (!is_deleted) {
+    co_return Status();
   }
-  co_return status.GetDetail<DeletedNamespace>() != nullptr;
+  const PoolClient client = WithoutInvocation();
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                           co_await client.Commit({SetProperties{namespace_name, {}}}));
+  co_return outcome.kind == OutcomeKind::kCommitted || outcome.reason == Reason::kAlreadyExists
+      ? Status()
+      : Status(StatusCode::kUnavailable, outcome.message);
 }
 
 Task<Result<NamespacePage>> PoolClient::ListNamespaces(ListOptions options) const {
@@ -174,7 +202,7 @@ Task<Result<Outcome>> PoolClient::Commit(std::vector<Mutation> mutations) const 
   }
   Task<Result<Outcome>> commit = invocation.may_collide
                                      ? CommitWithCollidingId(invocation, mutations)
-                                     : CommitOnce(invocation, mutations);
+                                     : CommitWithUniqueId(invocation, mutations);
   Result<Outcome> outcome = co_await commit;
   if (IsTransient(outcome.code())) {
     retries_->RecordTry(invocation);
@@ -185,6 +213,22 @@ Task<Result<Outcome>> PoolClient::Commit(std::vector<Mutation> mutations) const 
 Task<Result<Outcome>> PoolClient::CommitWithoutId(std::vector<Mutation> mutations) const {
   DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await Submit({.mutations = std::move(mutations)}));
   co_return IsRetryableRefusal(outcome) ? Result<Outcome>(MakeRetryError()) : std::move(outcome);
+}
+
+// The receipt of a try from before version 0.5.0 has the digest of a Put without its checksums.
+Task<Result<Outcome>> PoolClient::CommitWithUniqueId(const Invocation& invocation,
+                                                     std::vector<Mutation>& mutations) const {
+  Result<Outcome> outcome = co_await CommitOnce(invocation, mutations);
+  auto* put = std::get_if<Put>(&mutations.back());
+  if (outcome.ok() || put == nullptr ||
+      DescribeS3Error(outcome.status()).error != S3ErrorCode::kInvalidRequest) {
+    co_return outcome;
+  }
+  const Attributes attributes = std::exchange(put->attributes, RemoveChecksums(put->attributes));
+  if (attributes == put->attributes) {
+    co_return outcome;
+  }
+  co_return co_await CommitOnce(invocation, mutations);
 }
 
 // All tries walk the generations in the same order and leave one only after its refusal, so at
@@ -240,12 +284,24 @@ Task<Result<Outcome>> PoolClient::Submit(Transaction transaction) const {
 // An S3 client cannot wait for an operation or abort it. After a 503, it sends another one. It can
 // neither see nor remove a TTL, so its copies get none.
 Task<Result<Outcome>> PoolClient::CommitForCaller(Transaction transaction) const {
+  DEED_CO_RETURN_IF_ERROR(CheckAccess());
   transaction.principal = trace_ == nullptr ? "" : trace_->principal;
-  return service_.CommitForCaller(std::move(transaction), caller_, UnresolvedPolicy::kAbort, trace_,
-                                  {.clears_clone_ttls = true});
+  const std::map<size_t, std::string> state_namespaces = FindStateNamespaces(transaction.mutations);
+  DEED_CO_ASSIGN_OR_RETURN(
+      Outcome outcome,
+      co_await service_.CommitForCaller(std::move(transaction), caller_, UnresolvedPolicy::kAbort,
+                                        trace_, {.clears_clone_ttls = true}));
+  // An operator has deleted one of them, which says nothing about the request.
+  if (outcome.reason == Reason::kNotFound && outcome.mutation_index &&
+      state_namespaces.contains(*outcome.mutation_index)) {
+    DEED_CO_RETURN_IF_ERROR(co_await EndDeletion(state_namespaces.at(*outcome.mutation_index)));
+    outcome.reason = Reason::kAborted;
+  }
+  co_return outcome;
 }
 
 Task<Result<Outcome>> PoolClient::Abort(OperationRequest request) const {
+  DEED_CO_RETURN_IF_ERROR(CheckAccess());
   request.timeout = timeout_;
   co_return RequireFinalOutcome(co_await service_.AbortInHome(std::move(request)));
 }
@@ -263,8 +319,9 @@ Task<Result<std::optional<Outcome>>> PoolClient::AbortEarlierTries(
     if (outcome.kind == OutcomeKind::kCommitted) {
       co_return std::optional(std::move(outcome));
     }
-    if (!IsRetryableRefusal(outcome)) {
-      break;  // No try passes this generation.
+    if (!IsRetryableRefusal(outcome) &&
+        outcome.reason != Reason::kNotFound) {  // See CommitForCaller.
+      break;                                    // No try passes this generation.
     }
   }
   co_return std::optional<Outcome>();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -20,12 +21,18 @@ class PoolClient {
       : service_(service), account_(service.account()), timeout_(timeout) {}
 
   // For the calls of one request. Its writes end when `caller` leaves, which may be null. They get
-  // the principal of `trace`, which may be null too.
+  // the principal of `trace`, which may be null too. `check_access`, unless it is empty,
+  // runs directly before each commit and each abort.
   PoolClient(NodeService& service, std::shared_ptr<MemoryAccount> account,
              std::optional<Invocation> invocation, RetryTable& retries,
-             std::chrono::milliseconds timeout, Caller* caller, RequestTrace* trace = nullptr);
+             std::chrono::milliseconds timeout, Caller* caller, RequestTrace* trace = nullptr,
+             std::function<Status()> check_access = nullptr);
 
   Runtime& GetRuntime() const { return service_.runtime(); }
+  // The nodes agree on this time, whatever their own clocks show (S83).
+  uint64_t GetCorrectedTimeMs() const { return service_.clocks().GetCorrectedTimeMs(); }
+  std::chrono::milliseconds GetReceiptRetention() const { return service_.GetReceiptRetention(); }
+  bool HasInvocationId() const { return invocation_.has_value(); }
   // Returns true if the request has an invocation id that no other call has.
   bool HasUniqueInvocationId() const { return invocation_ && !invocation_->may_collide; }
   // Remembers the start of the call if the request is a retry that fails before its Commit.
@@ -43,6 +50,9 @@ class PoolClient {
   Task<Result<bool>> AreNamesAbsent(const std::vector<Mutation>& removes) const;
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options) const;
   Task<Result<bool>> IsDeleted(std::string namespace_name) const;
+  Task<Result<pb::Properties>> ReadProperties(std::string namespace_name) const;
+  // Creates the gateway's own namespace `namespace_name` again if it is deleted.
+  Task<Status> EndDeletion(std::string namespace_name) const;
   // Returns each bucket for which the namespace `get_namespace(bucket)` was ever written.
   Task<Result<std::vector<std::string>>> ListBuckets(
       std::string (*get_namespace)(const std::string& bucket)) const;
@@ -65,11 +75,14 @@ class PoolClient {
   Task<Result<NamespacePage>> ListNamespaces(ListOptions options) const;
   Task<Result<Outcome>> CommitOnce(const Invocation& invocation,
                                    const std::vector<Mutation>& mutations) const;
+  Task<Result<Outcome>> CommitWithUniqueId(const Invocation& invocation,
+                                           std::vector<Mutation>& mutations) const;
   Task<Result<std::optional<OperationId>>> FindEarlierCommit(
       const Invocation& invocation, const std::vector<Mutation>& mutations) const;
   Task<Result<Outcome>> Submit(Transaction transaction) const;
   Task<Result<Outcome>> CommitForCaller(Transaction transaction) const;
   Task<Result<Outcome>> CommitWithoutId(std::vector<Mutation> mutations) const;
+  Status CheckAccess() const { return check_access_ ? check_access_() : Status(); }
   static bool IsRetryableRefusal(const Outcome& outcome);
   static Status MakeRetryError();
   static Result<Outcome> RequireFinalOutcome(Result<Outcome> outcome);
@@ -96,6 +109,7 @@ class PoolClient {
   RetryTable* retries_ = nullptr;
   Caller* caller_ = nullptr;
   RequestTrace* trace_ = nullptr;
+  std::function<Status()> check_access_;
   std::optional<Invocation> invocation_;
 };
 

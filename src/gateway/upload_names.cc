@@ -68,7 +68,7 @@ Result<UploadNames> UploadNames::Create(const std::string& bucket, const std::st
     return MakeNoSuchUploadError();
   }
   return UploadNames{GetUploadNamespace(bucket), FormatRecordName(key, upload_id),
-                     fmt::format("part/{}/", upload_id)};
+                     GetUploadPartPrefix(upload_id)};
 }
 
 Concatenate::Source UploadNames::GetSource(const S3PartReference& part,

@@ -21,7 +21,6 @@
 
 namespace deed {
 
-inline constexpr size_t kUploadIdBytes = 16;
 inline constexpr std::string_view kRecordPrefix = kUploadRecordPrefix;
 
 // Record names start with kRecordPrefix, and sort by GetRecordGroup. Within a group, only those of

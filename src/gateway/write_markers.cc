@@ -26,8 +26,9 @@ uint64_t GetMaxWriteTimeMs(const PartInfo& marker) {
 
 // The timestamp is that of the writer's gateway or client. Signatures keep those clocks near each
 // other, whereas nothing bounds the leader's commit time.
-bool IsRecentWrite(const PoolClient& client, const PartInfo& part) {
-  return GetMaxWriteTimeMs(part) + kMarkerLifetime.count() > client.GetRuntime().GetWallTimeMs();
+bool IsRecentWrite(const PoolClient& client, const PartInfo& part,
+                   std::chrono::milliseconds max_age) {
+  return GetMaxWriteTimeMs(part) + max_age.count() > client.GetRuntime().GetWallTimeMs();
 }
 
 // A Put or a Clone of an object.
@@ -71,7 +72,9 @@ Task<Result<ObjectWrite>> DescribeObjectWrite(const PoolClient& client, const Mu
 Task<Result<bool>> IsValueCurrent(const PoolClient& client, const Mutation& mutation,
                                   ObjectWrite write) {
   DEED_CO_ASSIGN_OR_RETURN(const auto object, co_await client.FindPart(write.bucket, write.key));
-  if (!object || object->info.operation_id.GetKeyDigest() || !IsRecentWrite(client, object->info)) {
+  const std::chrono::milliseconds max_age = std::max(kMarkerLifetime, client.GetReceiptRetention());
+  if (!object || object->info.operation_id.GetKeyDigest() ||
+      !IsRecentWrite(client, object->info, max_age)) {
     co_return false;
   }
   if (const auto* clone = std::get_if<Clone>(&mutation)) {
@@ -170,7 +173,7 @@ Task<Result<bool>> WriteMarker::IsBound() const {
 Task<Result<bool>> WriteMarker::IsRecent() const {
   DEED_CO_ASSIGN_OR_RETURN(const auto marker,
                            co_await client_.FindPart(GetMarkerNamespace(bucket_), name_));
-  co_return marker&& IsRecentWrite(client_, marker->info);
+  co_return marker&& IsRecentWrite(client_, marker->info, kMarkerLifetime);
 }
 
 Task<Result<bool>> WriteMarker::RequireNoBindingSince(uint64_t time_ms,
@@ -227,8 +230,8 @@ Task<Result<Outcome>> CommitObjectWrite(PoolClient client, std::vector<Mutation>
 
 Status MakeIdenticalWriteError() {
   return MakeError(StatusCode::kUnavailable,
-                   "the condition does not hold, but an identical write committed within the last "
-                   "hour and may be an earlier try of this request, which has no unique "
+                   "the condition does not hold, but an identical write has committed "
+                   "recently and may be an earlier try of this request, which has no unique "
                    "amz-sdk-invocation-id; read the object");
 }
 

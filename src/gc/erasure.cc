@@ -193,7 +193,8 @@ class Erasure {
         co_return AddContext(
             status,
             "the recorded objects are erased, but the sweep for the uploads of crashed nodes has "
-            "not finished; raise --max-duration, or pass --skip-sweep (EraseRequest::skips_sweep)");
+            "not finished; raise --max-duration, run `deed zonal forget` if a zonal bucket is "
+            "lost, or pass --skip-sweep (EraseRequest::skips_sweep)");
       }
     }
     co_return Status();
@@ -202,8 +203,7 @@ class Erasure {
   // It follows the deletions, so that no cache can read the erased bytes again.
   Task<Status> AnnounceEnd() {
     const auto announce = [this](pb::CollectorState& state) {
-      state.set_finished_erasure_count(
-          std::max(state.finished_erasure_count() + 1, request_number_));
+      state.set_finished_erasure_id(pool_.CreateUniqueId());
       return true;
     };
     co_return (co_await state_.Update(announce, deadline_)).status();

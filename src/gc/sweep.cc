@@ -58,6 +58,10 @@ uint64_t GetPageCount(const ActorContext& actor, const pb::CollectorState& annou
                                std::ceil(round * pages_per_round));
 }
 
+bool IsSweepRequested(const ActorContext& actor, const pb::SweepCursor& cursor) {
+  return cursor.completed_start_round() < actor.min_sweep_round;
+}
+
 // Returns the next page, or none after an error, and moves `cursor`. `round` is 0 if it may ignore
 // some of the listed objects.
 Task<std::vector<ListedObject>> ListNextPage(ActorContext& actor, Epoch round,
@@ -67,7 +71,8 @@ Task<std::vector<ListedObject>> ListNextPage(ActorContext& actor, Epoch round,
     cursor.set_start_round(round);
   }
   ListRequest request{.start_after = has_token ? "" : cursor.last_key(),
-                      .continuation_token = cursor.continuation_token()};
+                      .continuation_token = cursor.continuation_token(),
+                      .waits_for_zonal_buckets = true};
   Result<ListReply> page = co_await ListPage(actor.pool, std::move(request),
                                              std::min(deadline, actor.GetTime() + kPageTimeout));
   if (!page.ok()) {
@@ -77,6 +82,14 @@ Task<std::vector<ListedObject>> ListNextPage(ActorContext& actor, Epoch round,
     }
     cursor.clear_continuation_token();
     co_return std::vector<ListedObject>();
+  }
+  if (page->skips_zonal_bucket) {
+    if (IsSweepRequested(actor, cursor) && cursor.start_round() >= actor.min_sweep_round) {
+      actor.pool.runtime.Count<"gc.failed_sweep_pages">();
+      cursor.clear_continuation_token();  // The next round continues after `last_key`.
+      co_return std::vector<ListedObject>();
+    }
+    cursor.set_start_round(0);  // The pass continues, but no erasure may rely on it.
   }
   cursor.set_continuation_token(page->continuation_token);
   if (page->continuation_token.empty()) {
@@ -146,8 +159,7 @@ Task<SweepResult> SweepPool(ActorContext& actor, const pb::CollectorState& annou
   // A slow listing does not lengthen the rounds.
   TimePoint end_time = actor.GetTime() + std::max<Duration>(GetRoundPeriod(actor) / 2, 1s);
   const Epoch round = announced.pins().empty() ? announced.announced_round() : 0;
-  if (result.cursor.completed_start_round() < actor.min_sweep_round &&
-      actor.min_sweep_round <= round) {
+  if (IsSweepRequested(actor, result.cursor) && actor.min_sweep_round <= round) {
     page_count = static_cast<uint64_t>(kMaxPagesPerRound);
     end_time = actor.GetTime() + kMaxRequestedSweepPerRound;
     if (result.cursor.start_round() < actor.min_sweep_round) {

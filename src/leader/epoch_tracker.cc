@@ -38,7 +38,7 @@ Task<Status> EpochTracker::Refresh(TimePoint deadline) {
   polled_state_ = std::make_shared<pb::CollectorState>(state.value);
   erasure_request_number_ = GetActiveErasureRequest(state.value);
   erasure_view_epoch_ = GetErasureViewEpoch(state.value);
-  finished_erasure_count_ = state.value.finished_erasure_count();
+  finished_erasure_id_ = state.value.finished_erasure_id();
   refreshed_.NotifyAll();
   retention_.SetPoolRetention(std::chrono::milliseconds(state.value.retention_ms()));
   if (state.value.has_undo_period_ms()) {
@@ -58,8 +58,8 @@ Task<Status> EpochTracker::Refresh(TimePoint deadline) {
 }
 
 Task<> EpochTracker::WaitForFinishedErasure() {
-  const uint64_t count = finished_erasure_count_;
-  co_await refreshed_.WaitUntil([&] { return finished_erasure_count_ != count; });
+  const uint64_t id = finished_erasure_id_;
+  co_await refreshed_.WaitUntil([&] { return finished_erasure_id_ != id; });
 }
 
 Task<> EpochTracker::Poll() {

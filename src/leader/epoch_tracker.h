@@ -41,7 +41,7 @@ class EpochTracker {
                                 deadline);
   }
 
-  uint64_t finished_erasure_count() const { return finished_erasure_count_; }
+  uint64_t finished_erasure_id() const { return finished_erasure_id_; }
   // Returns once a refresh shows that an erasure has finished since the previous refresh.
   Task<> WaitForFinishedErasure();
 
@@ -65,7 +65,7 @@ class EpochTracker {
   RetentionClock& retention_;
   uint64_t erasure_request_number_ = 0;
   Epoch erasure_view_epoch_ = 0;
-  uint64_t finished_erasure_count_ = 0;
+  uint64_t finished_erasure_id_ = 0;
   std::shared_ptr<const pb::CollectorState> polled_state_;
   Condition refreshed_;
   Epoch epoch_ = 0;

@@ -218,7 +218,7 @@ void LogSession::AppendRetention(const Change& change) {
         CoversPrefix(view, "")) {
       *drop.mutable_properties() = shard.control().properties();
     }
-    append({CreateViewPart(view)});
+    append(CreateNewViewParts(shard.state().part_table(), std::move(view)));
   }
   if (std::vector<PartPointer> retained = shard.views().PlanRetention(change); !retained.empty()) {
     runtime_.Count<"view.retained_parts">(retained.size());

@@ -255,7 +255,7 @@ Task<> OwnLog::Maintain() {
       std::clamp<std::chrono::milliseconds>(retention_.own_retention() / 8, 1s, 1min);
   TimePoint expiry_time = runtime_.GetTime();
   TimePoint activity_check_time = runtime_.GetTime();
-  uint64_t finished_erasure_count = epochs_.finished_erasure_count();
+  uint64_t finished_erasure_id = epochs_.finished_erasure_id();
   while (true) {
     co_await Sleep(runtime_, tuning_.maintenance_interval);
     if (runtime_.GetTime() >= activity_check_time) {
@@ -268,8 +268,8 @@ Task<> OwnLog::Maintain() {
         shard->ExpireRemovals();
       }
     }
-    if (finished_erasure_count != epochs_.finished_erasure_count() && !session_->is_busy()) {
-      finished_erasure_count = epochs_.finished_erasure_count();
+    if (finished_erasure_id != epochs_.finished_erasure_id() && !session_->is_busy()) {
+      finished_erasure_id = epochs_.finished_erasure_id();
       for (const auto& [id, shard] : session_->shards()) {
         shard->ClearRecentRemovals();
       }

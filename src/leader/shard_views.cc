@@ -98,7 +98,7 @@ ShardViews::SweepStep ShardViews::PlanSweep(size_t max_part_count, size_t max_by
 
 bool ShardViews::IsErased(uint64_t erasure_request_number) const {
   return finished_erasure_number_ >= erasure_request_number ||
-         (!HasRetainedParts(state_.part_table()) && !HasFormerRuns(state_.part_table()) &&
+         (!HasRetainedContent(state_.part_table()) && !HasFormerRuns(state_.part_table()) &&
           !state_.part_table().has_drops());
 }
 

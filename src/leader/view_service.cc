@@ -12,6 +12,33 @@
 namespace deed {
 namespace {
 
+// It bounds the memory that one credential without `write` can take, in however many namespaces.
+constexpr size_t kMaxReaderViewsPerLeader = 10'000;
+
+// The views of a reader count only toward its own limit, so they make no other caller fail.
+Status CheckViewLimit(LogSession& session, const ShardLeader& shard,
+                      const std::string& reader_principal) {
+  if (reader_principal.empty()) {
+    return shard.views().table().CountLeases(reader_principal) < kMaxViewsPerNamespace
+               ? Status()
+               : MakeError(StatusCode::kTooLarge, "namespace {} has the maximum of {} open views",
+                           QuoteText(GetNamespaceOfShard(shard.namespace_name())),
+                           kMaxViewsPerNamespace);
+  }
+  size_t view_count = 0;
+  for (const ShardId& id : session.viewed_shards()) {
+    if (const ShardLeaderPointer viewed = session.Find(id)) {
+      view_count += viewed->views().table().CountLeases(reader_principal);
+    }
+  }
+  return view_count < kMaxReaderViewsPerLeader
+             ? Status()
+             : MakeError(StatusCode::kTooLarge,
+                         "{} has the maximum of {} open views on the leader of namespace {}",
+                         QuoteText(reader_principal), kMaxReaderViewsPerLeader,
+                         QuoteText(GetNamespaceOfShard(shard.namespace_name())));
+}
+
 Result<pb::Reply> PlanOpening(LogSession& session, ShardLeader& shard, const pb::Request& request,
                               Change& change) {
   const pb::ViewStep& step = request.shard().view();
@@ -34,17 +61,17 @@ Result<pb::Reply> PlanOpening(LogSession& session, ShardLeader& shard, const pb:
   }
   if (const ViewTable::Entry* replaced = table.FindLease(step.replaced_id())) {
     change.removed.push_back(replaced->part);
-  } else if (table.lease_count() >= kMaxViewsPerNamespace) {
-    return MakeError(StatusCode::kTooLarge, "namespace {} has the maximum of {} open views",
-                     QuoteText(GetNamespaceOfShard(shard.namespace_name())), kMaxViewsPerNamespace);
+  } else {
+    DEED_RETURN_IF_ERROR(CheckViewLimit(session, shard, step.reader_principal()));
   }
   pb::View& view = *reply.mutable_shard()->add_views() = session.CreateView(shard);
   view.set_id(step.id());
   view.set_lease_ms(step.lease_ms());
+  view.set_reader_principal(step.reader_principal());
   if (shard.control().IsFirstShard() && shard.control().properties().has_version()) {
     *view.mutable_properties() = shard.control().properties();
   }
-  change.added.push_back(CreateViewPart(view));
+  change.added = CreateNewViewParts(shard.state().part_table(), view);
   return reply;
 }
 
@@ -66,6 +93,7 @@ pb::Reply PlanLaterStep(LogSession& session, ShardLeader& shard, const pb::ViewS
       }
       view.set_time_ms(session.CreateView(shard).time_ms());
       change.added.push_back(CreateViewPart(view));
+      AddSharedAttributes(shard.state().part_table(), view);
     }
   }
   return reply;

@@ -35,8 +35,8 @@ class ViewTable {
   const Entry* FindLease(const std::string& id) const;
 
   // Returns the parts of the views that have expired at `now`, or whose position is below
-  // `min_index` and whose epoch is below `min_epoch`, unless they are inherited. The caller must
-  // append their removal.
+  // `min_index` and whose epoch is below `min_epoch`, unless they are inherited, and
+  // then the shared attributes that no other view has. The caller must append their removal.
   std::vector<PartPointer> FindEndedViews(TimePoint now, uint64_t min_index, uint64_t min_epoch);
 
   // Returns true if a view of all names has a position below `index`.
@@ -47,19 +47,31 @@ class ViewTable {
   // Returns true if a view has ended since the previous call.
   bool TakeHasEndedView() { return std::exchange(has_ended_view_, false); }
 
-  bool empty() const { return leases_.empty() && drops_.empty(); }
+  bool empty() const { return leases_.empty() && drops_.empty() && shared_attributes_.empty(); }
   const std::map<std::string, Entry>& leases() const { return leases_; }
   size_t lease_count() const { return leases_.size(); }
-  // No view expires before this time.
+  // Counts the views with this `reader_principal`, which may be empty.
+  size_t CountLeases(const std::string& reader_principal) const;
+  // No view expires, and no shared attributes are unused, before this time.
   TimePoint min_expiry_time() const { return min_expiry_time_; }
 
  private:
+  struct SharedAttributes {
+    PartPointer part;  // Null if a repair has lost it.
+    size_t view_count = 0;
+  };
+
+  void AddAttributes(const PartPointer& part);
+  // Follows the removal of `view`.
+  void ReleaseAttributes(const pb::View& view);
   void Add(Entry entry);
   void Remove(const pb::View& view);
 
   std::map<std::string, Entry> leases_;  // By id.
   std::multiset<uint64_t> leased_indexes_;
-  std::map<uint64_t, Entry> drops_;  // By the position of the drop.
+  std::map<uint64_t, Entry> drops_;                            // By the position of the drop.
+  std::map<std::string, size_t> lease_counts_;                 // By `reader_principal`.
+  std::map<std::string, SharedAttributes> shared_attributes_;  // By the name of the part.
   TimePoint min_expiry_time_ = kNoDeadline;
   bool has_ended_view_ = false;
 };

@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/errors.h"
 #include "base/names.h"
 #include "deed/limits.h"
@@ -172,12 +174,39 @@ class CheckedErasure {
     for (ListOptions options{.prefix = std::string(kUploadRecordPrefix)};;) {
       DEED_CO_ASSIGN_OR_RETURN(const PartPage page,
                                co_await core_.ListParts(namespace_name, options, deadline_));
-      multipart_uploads_.Add(bucket, page.parts.size());
+      DEED_CO_ASSIGN_OR_RETURN(const size_t aborted_count,
+                               co_await AbortUploadsOfDeletedBucket(bucket, page.parts));
+      multipart_uploads_.Add(bucket, page.parts.size() - aborted_count);
       if (!page.is_truncated) {
         co_return Status();
       }
       options.start_after = page.parts.back().name;
     }
+  }
+
+  // No client can list or complete those uploads. Returns how many of `records` they have.
+  Task<Result<size_t>> AbortUploadsOfDeletedBucket(const std::string& bucket,
+                                                   const std::vector<PartInfo>& records) {
+    if (records.empty() || bucket.empty()) {
+      co_return size_t{0};
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
+                             co_await core_.ReadStoredProperties(bucket, deadline_));
+    const std::string namespace_name = bucket + std::string(kUploadNamespaceSuffix);
+    size_t aborted_count = 0;
+    for (const PartInfo& record : records) {
+      const std::string upload_id =
+          record.name.substr(record.name.size() - std::min(record.name.size(), 2 * kUploadIdBytes));
+      if (!IsUploadCurrent(upload_id, properties) && DecodeHex(upload_id)) {
+        Transaction abort{
+            {Remove{.namespace_name = namespace_name, .name = record.name, .ignore_missing = true},
+             Drop{namespace_name, GetUploadPartPrefix(upload_id),
+                  /*is_permanent=*/true}}};
+        DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await core_.Commit(std::move(abort)));
+        aborted_count += outcome.kind == OutcomeKind::kCommitted ? 1 : 0;
+      }
+    }
+    co_return aborted_count;
   }
 
   NodeCore& core_;

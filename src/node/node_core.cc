@@ -462,23 +462,27 @@ Task<Result<NamespacePage>> NodeCore::ListNamespaces(ListOptions options, TimePo
                                         : ListUndeletedNamespaces(*components_, options, deadline));
 }
 
+Task<Result<pb::Properties>> NodeCore::ReadStoredProperties(std::string namespace_name,
+                                                            TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(namespace_name));
+  co_return co_await RunUntilClosed(
+      components_->sharded_reader.ReadProperties(std::move(namespace_name), deadline));
+}
+
 Task<Result<VersionedProperties>> NodeCore::GetProperties(std::string namespace_name,
                                                           TimePoint deadline) {
-  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(namespace_name));
   DEED_CO_ASSIGN_OR_RETURN(const pb::Properties stored,
-                           co_await RunUntilClosed(components_->sharded_reader.ReadProperties(
-                               namespace_name, deadline)));
+                           co_await ReadStoredProperties(namespace_name, deadline));
   if (std::optional<VersionedProperties> properties = DecodeProperties(stored)) {
     co_return *std::move(properties);
   }
-  const Status error(StatusCode::kNotFound, DescribeAbsentProperties(namespace_name, stored));
-  co_return stored.is_deleted() ? error.WithDetail(DeletedNamespace{}) : error;
+  co_return Status(StatusCode::kNotFound, DescribeAbsentProperties(namespace_name, stored));
 }
 
-Task<Result<View>> NodeCore::OpenView(OpenViewRequest request) {
+Task<Result<View>> NodeCore::OpenView(OpenViewRequest request, std::string reader_principal) {
   DEED_CO_RETURN_IF_ERROR(CheckWritable(request.namespace_name));
-  co_return co_await RunUntilClosed(
-      components_->views.OpenView(request, GetDeadline(request.timeout)));
+  co_return co_await RunUntilClosed(components_->views.OpenView(
+      request, GetDeadline(request.timeout), std::move(reader_principal)));
 }
 
 Task<Result<View>> NodeCore::RenewView(ViewRequest request) {

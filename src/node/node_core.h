@@ -8,6 +8,7 @@
 #include "data/reference_source.h"
 #include "deed/node.h"
 #include "format/control.pb.h"
+#include "format/shards.pb.h"
 #include "gc/collector.h"
 #include "node/commit_options.h"
 #include "node/node_tuning.h"
@@ -83,7 +84,10 @@ class NodeCore {
   Task<Result<VersionedProperties>> GetProperties(std::string namespace_name, TimePoint deadline);
   Task<Result<NamespacePage>> ListNamespaces(ListOptions options, TimePoint deadline);
 
-  Task<Result<View>> OpenView(OpenViewRequest request);
+  // The result has no version if the namespace has never had properties.
+  Task<Result<pb::Properties>> ReadStoredProperties(std::string namespace_name, TimePoint deadline);
+  // See ViewClient::OpenView for `reader_principal`.
+  Task<Result<View>> OpenView(OpenViewRequest request, std::string reader_principal = {});
   Task<Result<View>> RenewView(ViewRequest request);
   Task<Result<bool>> ReleaseView(ViewRequest request);
   Task<Result<ViewList>> ListViews(std::string namespace_name, TimePoint deadline);

@@ -192,6 +192,8 @@ Task<Status> StopCollectorForRepair(RepairContext& context) {
     // Running actors then measure the pool clock from this write.
     state.clear_writer_actor_id();
     state.set_write_count(context.pool.runtime.GetWallTimeMs());
+    // S187: the lost state may have had a later erasure than the one that a disk cache knows.
+    state.set_finished_erasure_id(context.pool.CreateUniqueId());
     state.set_stop_reason(kStopReason);
     // The list of damaged blobs is lost, so uploads trust none until fsck has verified all data.
     state.mutable_blob_damage()->set_min_trusting_pin(std::numeric_limits<Epoch>::max());

@@ -202,7 +202,8 @@ Result<RequestSignature> AuthenticateRequest(S3Backend& backend, const HttpReque
                           std::move(authorization.signature),
                           std::move(payload_hash),
                           is_presigned ? std::nullopt : std::optional(signing_time_ms),
-                          scope.service};
+                          scope.service,
+                          *secret};
 }
 
 bool IsSignatureParameter(std::string_view name) {

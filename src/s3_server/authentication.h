@@ -24,6 +24,7 @@ struct RequestSignature {
   std::string payload_hash;                 // The value of x-amz-content-sha256.
   std::optional<uint64_t> signing_time_ms;  // Unset for a presigned URL.
   std::string service = "s3";
+  std::string secret_key = {};
 };
 
 // Verifies the Signature Version 4 in the Authorization header or the query. Accepts any region.

@@ -9,7 +9,6 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "s3_server/handlers.h"
-#include "s3_server/s3_server.h"
 #include "s3_server/xml_request.h"
 #include "s3_server/xml_response.h"
 #include "store/directory_bucket.h"
@@ -163,7 +162,6 @@ Task<Status> HandleListBuckets(const S3Call& call) {
 }
 
 Task<Status> HandleCreateBucket(const S3Call& call) {
-  DEED_CO_RETURN_IF_ERROR(ValidateBucketName(call.request.bucket));
   if (call.request.exchange.GetContentLength() != 0) {
     pugi::xml_document document;
     DEED_CO_ASSIGN_OR_RETURN(const pugi::xml_node root,

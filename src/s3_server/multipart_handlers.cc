@@ -111,6 +111,8 @@ Task<Result<S3ObjectInfo>> CopyPart(const S3Call& call, const S3CopySource& sour
     co_return MakeS3Error(S3ErrorCode::kInvalidRequest, "the copied part exceeds {} bytes",
                           kMaxS3BodyBytes);
   }
+  // The server moves these bytes as it moves the body of an UploadPart.
+  call.request.exchange.trace().transferred_bytes += object.length;
   co_return co_await call.backend.UploadPart(call.request, call.GetParameter("uploadId"),
                                              part_number, *object.body);
 }

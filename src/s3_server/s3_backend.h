@@ -32,6 +32,9 @@ struct S3Request {
   // The request was read in path style, but its Host may be BUCKET.DOMAIN for another domain than
   // the server's. The client would then mean a key by `bucket`.
   bool has_unknown_domain = false;
+  std::string secret_key = {};  // That of `access_key_id` when the signature was verified.
+  // True for GetObject, PutObject, UploadPart and UploadPartCopy.
+  bool transfers_content = false;
 };
 
 class S3BodyStream {
@@ -142,6 +145,7 @@ struct S3UploadPage {
   bool is_truncated = false;
 };
 
+Status MakeNoSuchBucketError(const std::string& bucket);
 Status MakeInvalidPartError(uint64_t part_number);
 
 // Returns the entries of `uploaded_parts`, which ascend, that `references` names. Fails if one is
@@ -176,8 +180,15 @@ class S3Backend {
   // Runs after the authentication, before the body is read. An error rejects the request.
   virtual Task<Status> AdmitRequest(const S3Request& /*request*/) { co_return Status(); }
 
+  // Runs after a request has not found an object, an upload or a part. If it returns true, the
+  // answer is kNoSuchBucket instead.
+  virtual Task<bool> IsBucketAbsent(const S3Request& /*request*/, std::string /*bucket*/) {
+    co_return false;
+  }
+
   virtual Task<Result<std::vector<S3BucketInfo>>> ListBuckets(const S3Request& request) = 0;
   virtual Task<Result<S3BucketInfo>> GetBucket(const S3Request& request) = 0;
+  // Check the name of a new bucket with ValidateBucketName.
   virtual Task<Status> CreateBucket(const S3Request& request) = 0;
   virtual Task<Status> DeleteBucket(const S3Request& request) = 0;
 

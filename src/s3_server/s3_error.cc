@@ -19,6 +19,7 @@ constexpr auto kErrorTypes = std::to_array<ErrorType>({
     {S3ErrorCode::kAuthorizationHeaderMalformed, 400, "AuthorizationHeaderMalformed"},
     {S3ErrorCode::kAuthorizationQueryParametersError, 400, "AuthorizationQueryParametersError"},
     {S3ErrorCode::kBadDigest, 400, "BadDigest"},
+    {S3ErrorCode::kBucketAlreadyExists, 409, "BucketAlreadyExists"},
     {S3ErrorCode::kBucketAlreadyOwnedByYou, 409, "BucketAlreadyOwnedByYou"},
     {S3ErrorCode::kBucketNotEmpty, 409, "BucketNotEmpty"},
     {S3ErrorCode::kConditionalRequestConflict, 409, "ConditionalRequestConflict"},

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "base/names.h"
@@ -39,6 +40,14 @@ bool IsIpv4Address(const std::string& text) {
   return inet_pton(AF_INET, text.c_str(), &address) == 1;
 }
 
+bool TransfersContent(const HttpRequestHead& head, const RequestTarget& target) {
+  const bool has_upload_id = target.FindParameter("uploadId").has_value();
+  if (head.method == "PUT") {
+    return has_upload_id || !FindHeader(head.headers, "x-amz-copy-source");
+  }
+  return head.method == "GET" && !has_upload_id && !target.FindParameter("tagging");
+}
+
 Result<S3Call> ParseCall(S3Backend& backend, const S3ServerOptions& options,
                          HttpExchange& exchange) {
   const HttpRequestHead& head = exchange.GetRequest();
@@ -58,9 +67,11 @@ Result<S3Call> ParseCall(S3Backend& backend, const S3ServerOptions& options,
   S3Resource resource = GetResource(options, head, target);
   request.has_unknown_domain = resource.has_unknown_domain;
   request.access_key_id = signature.access_key_id;
+  request.secret_key = std::move(signature.secret_key);
   request.signing_time_ms = signature.signing_time_ms;
   request.bucket = std::move(resource.bucket);
   request.key = std::move(resource.key);
+  request.transfers_content = !request.key.empty() && TransfersContent(head, target);
   if (!request.bucket.empty() || !request.key.empty()) {
     DEED_RETURN_IF_ERROR(backend.CheckBucket(request.bucket));
     const bool is_write = head.method != "GET" && head.method != "HEAD";
@@ -72,11 +83,37 @@ Result<S3Call> ParseCall(S3Backend& backend, const S3ServerOptions& options,
   return S3Call{backend, std::move(request), std::move(target), std::move(signature)};
 }
 
+// Returns `status`, unless the absence of a bucket has caused it.
+Task<Status> ReportAbsentBucket(const S3Call& call, Status status) {
+  const S3ErrorCode error = DescribeS3Error(status).error;
+  // The response to a HEAD has no error code.
+  if ((error != S3ErrorCode::kNoSuchKey && error != S3ErrorCode::kNoSuchUpload &&
+       error != S3ErrorCode::kInvalidPart) ||
+      call.request.exchange.GetRequest().method == "HEAD") {
+    co_return status;
+  }
+  std::vector<std::string> buckets = {call.request.bucket};
+  if (call.FindHeader("x-amz-copy-source")) {
+    if (const Result<S3CopySource> source = call.ParseCopySource(); source.ok()) {
+      buckets.push_back(source->bucket);
+    }
+  }
+  for (const std::string& bucket : buckets) {
+    if (co_await call.backend.IsBucketAbsent(call.request, bucket)) {
+      co_return MakeNoSuchBucketError(bucket);
+    }
+  }
+  co_return status;
+}
+
 Task<Status> DispatchRequest(S3Backend& backend, const S3ServerOptions& options,
                              HttpExchange& exchange) {
   DEED_CO_ASSIGN_OR_RETURN(const S3Call call, ParseCall(backend, options, exchange));
   DEED_CO_RETURN_IF_ERROR(co_await backend.AdmitRequest(call.request));
-  const Status status = co_await ExecuteOperation(call);
+  Status status = co_await ExecuteOperation(call);
+  if (!status.ok()) {
+    status = co_await ReportAbsentBucket(call, std::move(status));
+  }
   if (status.ok() || !call.request.has_unknown_domain || !call.request.key.empty()) {
     co_return status;
   }
@@ -120,6 +157,11 @@ Task<> ServeS3Request(S3Backend& backend, const S3ServerOptions& options, HttpEx
     // A failure here means that the client has disconnected.
     std::ignore = co_await exchange.Respond(BuildErrorResponse(exchange, error));
   }
+}
+
+Status MakeNoSuchBucketError(const std::string& bucket) {
+  return MakeS3Error(S3ErrorCode::kNoSuchBucket, "bucket {} was deleted or renamed",
+                     QuoteText(bucket));
 }
 
 Status ValidateBucketName(const std::string& name) {

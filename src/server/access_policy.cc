@@ -130,6 +130,50 @@ Status AccessPolicy::AddGatewayKey(std::string secret, AccessScope scope) {
   return {};
 }
 
+void AccessPolicy::RetainSecrets(const std::set<std::string>& secrets) {
+  std::set<Sha256Digest> digests;
+  for (const std::string& secret : secrets) {
+    digests.insert(ComputeSha256(secret));
+  }
+  std::erase_if(scopes_by_digest_,
+                [&](const auto& entry) { return !digests.contains(entry.first); });
+  std::erase_if(gateway_keys_,
+                [&](const auto& entry) { return !secrets.contains(entry.second.secret); });
+}
+
+void AccessPolicy::RetainCommonCredentials(const AccessPolicy& other) {
+  std::erase_if(scopes_by_digest_, [&](const auto& entry) {
+    return other.FindEqualToken(entry.first, *entry.second) == nullptr;
+  });
+  std::erase_if(gateway_keys_,
+                [&](const auto& entry) { return other.FindEqualKey(entry.second) == nullptr; });
+}
+
+void AccessPolicy::UpdateScopes(const AccessPolicy& other) {
+  for (auto& [digest, scope] : scopes_by_digest_) {
+    if (ScopePointer new_scope = other.FindEqualToken(digest, *scope)) {
+      scope = std::move(new_scope);
+    }
+  }
+  for (auto& [id, key] : gateway_keys_) {
+    if (ScopePointer new_scope = other.FindEqualKey(key)) {
+      key.scope = std::move(new_scope);
+    }
+  }
+}
+
+ScopePointer AccessPolicy::FindEqualToken(const Sha256Digest& digest,
+                                          const AccessScope& scope) const {
+  const auto entry = scopes_by_digest_.find(digest);
+  return entry != scopes_by_digest_.end() && entry->second->name == scope.name ? entry->second
+                                                                               : nullptr;
+}
+
+ScopePointer AccessPolicy::FindEqualKey(const GatewayKey& key) const {
+  const GatewayKey* own_key = FindGatewayKey(key.scope->name);
+  return own_key != nullptr && own_key->secret == key.secret ? own_key->scope : nullptr;
+}
+
 ScopePointer AccessPolicy::FindToken(std::string_view token) const {
   const auto entry = scopes_by_digest_.find(ComputeSha256(token));
   return entry == scopes_by_digest_.end() ? nullptr : entry->second;

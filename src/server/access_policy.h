@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -79,6 +80,14 @@ class AccessPolicy {
   // Closes the API even if the policy has no token.
   void RequireToken() { requires_token_ = true; }
 
+  // For a reload that has failed, and must still apply the revocations.
+  // Removes the credentials whose secret is not among `secrets`.
+  void RetainSecrets(const std::set<std::string>& secrets);
+  // Removes the credentials that `other` does not have with the same name and secret.
+  void RetainCommonCredentials(const AccessPolicy& other);
+  // Takes the scope of each credential that `other` has with the same name and secret.
+  void UpdateScopes(const AccessPolicy& other);
+
   // Each returns null for an unknown credential. Only digests of tokens are compared, so the time
   // reveals nothing about them.
   ScopePointer FindToken(std::string_view token) const;
@@ -86,11 +95,15 @@ class AccessPolicy {
 
   ScopePointer FindGatewayScope(std::string_view principal) const;
 
+  bool empty() const { return scopes_by_digest_.empty() && gateway_keys_.empty(); }
   bool requires_token() const { return requires_token_; }
   const auto& gateway_keys() const { return gateway_keys_; }
 
  private:
   Status AddTokenDigest(const Sha256Digest& digest, const ScopePointer& scope);
+  // Each returns null unless a credential has this name and this secret.
+  ScopePointer FindEqualToken(const Sha256Digest& digest, const AccessScope& scope) const;
+  ScopePointer FindEqualKey(const GatewayKey& key) const;
 
   bool requires_token_ = false;
   std::map<Sha256Digest, ScopePointer> scopes_by_digest_;

@@ -17,18 +17,35 @@ constexpr size_t kMaxRateWaiterCount = 256;
 // One large transfer at a low rate must not lock its credential out for days.
 constexpr Duration kMaxTransferDebt = std::chrono::hours(1);
 
-Duration GetDurationAtRate(uint64_t amount, uint64_t amount_per_second) {
-  const std::chrono::duration<double> duration(static_cast<double>(amount) /
-                                               static_cast<double>(amount_per_second));
+Duration GetDurationAtRate(double amount, uint64_t amount_per_second) {
+  const std::chrono::duration<double> duration(amount / static_cast<double>(amount_per_second));
   return duration < kMaxTransferDebt ? std::chrono::ceil<Duration>(duration) : kMaxTransferDebt;
+}
+
+// Keeps the amount that `end_time` stands for if a reload has changed `rate`. Zero is no limit.
+void ConvertToRate(uint64_t new_rate, TimePoint now, uint64_t& rate, TimePoint& end_time) {
+  if (rate != new_rate && end_time > now) {
+    const double amount =
+        std::chrono::duration<double>(end_time - now).count() * static_cast<double>(rate);
+    end_time = new_rate == 0 ? now : now + GetDurationAtRate(amount, new_rate);
+  }
+  rate = new_rate;
 }
 
 }  // namespace
 
+CredentialLimiter::Usage& CredentialLimiter::GetUsage(const AccessScope& scope) {
+  Usage& usage = usage_by_principal_[scope.principal];
+  const TimePoint now = runtime_.GetTime();
+  ConvertToRate(scope.max_requests_per_second, now, usage.requests_per_second, usage.request_time);
+  ConvertToRate(scope.max_bytes_per_second, now, usage.bytes_per_second, usage.byte_time);
+  return usage;
+}
+
 Task<Status> CredentialLimiter::WaitForTurn(ScopePointer scope, bool transfers_files,
                                             TimePoint deadline, RequestTrace& trace) {
   DEED_CHECK(scope->HasRateLimit());
-  Usage& usage = usage_by_principal_[scope->principal];
+  Usage& usage = GetUsage(*scope);
   const TimePoint now = runtime_.GetTime();
   const TimePoint used_time =
       std::max({now, scope->max_requests_per_second > 0 ? usage.request_time : now,
@@ -56,11 +73,12 @@ Task<Status> CredentialLimiter::WaitForTurn(ScopePointer scope, bool transfers_f
 
 void CredentialLimiter::RecordTransfer(const AccessScope& scope, uint64_t size_bytes) {
   if (scope.max_bytes_per_second > 0) {
-    TimePoint& byte_time = usage_by_principal_[scope.principal].byte_time;
+    TimePoint& byte_time = GetUsage(scope).byte_time;
     const TimePoint now = runtime_.GetTime();
-    byte_time = std::min(
-        std::max(byte_time, now) + GetDurationAtRate(size_bytes, scope.max_bytes_per_second),
-        now + kMaxTransferDebt);
+    byte_time =
+        std::min(std::max(byte_time, now) +
+                     GetDurationAtRate(static_cast<double>(size_bytes), scope.max_bytes_per_second),
+                 now + kMaxTransferDebt);
   }
 }
 

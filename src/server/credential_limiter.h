@@ -32,8 +32,13 @@ class CredentialLimiter {
   struct Usage {
     TimePoint request_time;
     TimePoint byte_time;
+    uint64_t requests_per_second = 0;  // The rates from which these times were computed.
+    uint64_t bytes_per_second = 0;
     size_t waiter_count = 0;
   };
+
+  // Returns the usage of the credential, converted to the rates of `scope`.
+  Usage& GetUsage(const AccessScope& scope);
 
   Runtime& runtime_;
   std::unordered_map<std::string, Usage> usage_by_principal_;

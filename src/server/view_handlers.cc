@@ -36,13 +36,16 @@ Task<Status> HandleOpenView(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(
       const uint64_t lease_ms,
       request.GetIntegerParameter("lease_ms", kDefaultViewLease.count(), 1, kMaxViewLeaseMs));
+  std::string reader_principal;
   if (!request.scope->Permits(Permission::kWrite, request.namespace_name)) {
     DEED_CO_RETURN_IF_ERROR(co_await CheckNamespaceExists(request));
+    reader_principal = request.scope->principal;
   }
   DEED_CO_ASSIGN_OR_RETURN(
       const View view,
-      co_await request.context.service.OpenView(
-          {request.namespace_name, std::chrono::milliseconds(lease_ms), request.timeout}));
+      co_await request.context.service.OpenViewForCaller(
+          {request.namespace_name, std::chrono::milliseconds(lease_ms), request.timeout},
+          std::move(reader_principal)));
   co_return co_await request.RespondWithJson(EncodeResult(view));
 }
 

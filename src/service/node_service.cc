@@ -260,12 +260,22 @@ Task<Result<View>> NodeService::OpenView(OpenViewRequest request) {
   return core_.OpenView(std::move(request));
 }
 
+Task<Result<View>> NodeService::OpenViewForCaller(OpenViewRequest request,
+                                                  std::string reader_principal) {
+  return core_.OpenView(std::move(request), std::move(reader_principal));
+}
+
 Task<Result<View>> NodeService::RenewView(ViewRequest request) {
   return core_.RenewView(std::move(request));
 }
 
 Task<Result<bool>> NodeService::ReleaseView(ViewRequest request) {
   return core_.ReleaseView(std::move(request));
+}
+
+Task<Result<pb::Properties>> NodeService::ReadStoredProperties(std::string namespace_name,
+                                                               TimePoint deadline) {
+  return core_.ReadStoredProperties(std::move(namespace_name), deadline);
 }
 
 Task<Result<VersionedProperties>> NodeService::GetProperties(std::string namespace_name,

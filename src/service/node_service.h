@@ -13,6 +13,7 @@
 
 #include "data/part_reader.h"
 #include "deed/node.h"
+#include "format/shards.pb.h"
 #include "node/commit_options.h"
 #include "peer/fair_queue.h"
 #include "service/async_part_writer.h"
@@ -120,6 +121,10 @@ class NodeService {
   Task<Result<NamespacePage>> ListNamespaces(ListOptions options, MemoryReservation& memory,
                                              TimePoint deadline);
 
+  // The result has no version if the namespace has never had properties.
+  Task<Result<pb::Properties>> ReadStoredProperties(std::string namespace_name, TimePoint deadline);
+  // See ViewClient::OpenView for `reader_principal`.
+  Task<Result<View>> OpenViewForCaller(OpenViewRequest request, std::string reader_principal);
   Task<Result<View>> OpenView(OpenViewRequest request);
   Task<Result<View>> RenewView(ViewRequest request);
   Task<Result<bool>> ReleaseView(ViewRequest request);

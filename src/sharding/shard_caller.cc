@@ -48,6 +48,15 @@ Task<Status> ShardCaller::EstablishLeader(ShardId id, TimePoint deadline) {
   co_return Status();
 }
 
+Task<Result<bool>> ShardCaller::HasBinding(ShardId id, TimePoint deadline) {
+  if (own_log_.Find(id) != nullptr || directory_.FindRoute(id)) {
+    co_return true;
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
+                           co_await directory_.bindings().Read(id, deadline));
+  co_return binding.exists();
+}
+
 PeerRequest CreateShardRequest(const ShardId& shard, uint64_t try_id) {
   PeerRequest request;
   request.message.set_namespace_name(shard.namespace_name());

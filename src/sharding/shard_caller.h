@@ -23,6 +23,9 @@ class ShardCaller {
   // Returns once this node leads the shard, or has a route to its leader.
   Task<Status> EstablishLeader(ShardId id, TimePoint deadline);
 
+  // Returns false if the shard has never had a leader. A call would then create it.
+  Task<Result<bool>> HasBinding(ShardId id, TimePoint deadline);
+
  private:
   Task<Result<pb::Reply>> CallOnce(const ShardId& id, PeerRequest& request, TimePoint deadline);
 

@@ -75,6 +75,7 @@ struct ListRequest {
   std::string continuation_token;  // From the previous page; empty for the first.
   bool returns_tokens = false;
   std::shared_ptr<TransferProgress> progress = nullptr;  // As in PutRequest.
+  bool waits_for_zonal_buckets = false;  // A slow one is skipped only at the deadline.
 };
 
 struct ListedObject {
@@ -88,7 +89,8 @@ struct ListedObject {
 // A page may be short or empty although more pages follow.
 struct ListReply {
   std::vector<ListedObject> objects;
-  std::string continuation_token;  // Empty on the last page.
+  std::string continuation_token;   // Empty on the last page.
+  bool skips_zonal_bucket = false;  // The rest of a bucket that may have objects is omitted.
 };
 
 struct DeleteFailure {

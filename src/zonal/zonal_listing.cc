@@ -61,11 +61,14 @@ Task<Result<ListReply>> ListZonalPage(ZonalStore& store, ListRequest request, Ti
     page = co_await ListPage(
         bucket.pool(),
         {.prefix = GetDirectory(request.prefix), .continuation_token = fields.second},
-        std::min(deadline, set->runtime().GetTime() + kPageTimeout));
+        request.waits_for_zonal_buckets
+            ? deadline
+            : std::min(deadline, set->runtime().GetTime() + kPageTimeout));
   }
   if (!page.ok()) {
     set->runtime().Count<"zonal.skipped_listings">();
-    page = ListReply();
+    const auto* error = page.status().GetDetail<StoreError>();
+    page = ListReply{.skips_zonal_bucket = error == nullptr || error->code != "NoSuchBucket"};
   }
   std::erase_if(page->objects, [&](const ListedObject& object) {
     return !IsZonalSlotKey(object.key) || !object.key.starts_with(request.prefix) ||

@@ -15,7 +15,8 @@ std::string GetFirstZonalToken(const pb::ZonalConfig& config);
 
 bool IsZonalToken(const std::string& continuation_token);
 
-// Lists one bucket after the other, so a key may appear three times. Skips a bucket that fails.
+// Lists one bucket after the other, so a key may appear three times. Skips a bucket that fails,
+// and states that in the reply.
 Task<Result<ListReply>> ListZonalPage(ZonalStore& store, ListRequest request, TimePoint deadline);
 
 }  // namespace deed

@@ -7,6 +7,7 @@ import shutil
 
 import pytest
 from harness import create_files, run_deed, run_node, wait_until
+from pool_objects import PoolObjects
 
 SECRET_CONTENT = b"content-of-an-erased-part"
 
@@ -80,6 +81,19 @@ def test_erasure_empties_the_directory(start_cluster, start_node, cache_director
             assert SECRET_CONTENT in read_cache_bytes(cache_directory)
             stack.enter_context(start_node(cluster))
             wait_until(lambda: not any(cache_directory.iterdir()))
+
+
+def test_repair_of_the_collector_state_revives_no_file(start_cluster, start_node, cache_directory):
+    cluster = start_cluster(1, "--in-memory", "--gc-interval", "0.2")
+    with start_node(cluster) as node:
+        node.publish("table", "secret", {"f": SECRET_CONTENT}).expect(200)
+        wait_until(lambda: SECRET_CONTENT in read_cache_bytes(cache_directory))
+        node.commit({"type": "remove", "namespace": "table", "name": "secret"}).expect(200)
+    cluster.run_deed("gc", "erase", "--retention", "0")
+    PoolObjects(cluster).write("gc/state", b"damaged")
+    cluster.run_deed("repair")
+    with start_node(cluster):
+        wait_until(lambda: not any(cache_directory.iterdir()))
 
 
 def test_inline_part_with_many_files_is_cached(start_cluster, start_node):

@@ -56,11 +56,12 @@ def test_a_write_whose_condition_holds_is_executed_again(clients):
 
 
 def test_only_a_recent_write_without_an_invocation_id_is_ambiguous(cluster, clients, namespace):
-    old_id = {"Idempotency-Key": create_operation_id(int(time.time() - 3601) * 1000)}
-    cluster.nodes[0].publish(namespace, "old", {"data": b"1"}, old_id).expect(200)
+    for key, age_s in {"old": 86_401, "late": 3601}.items():
+        old_id = {"Idempotency-Key": create_operation_id(int(time.time() - age_s) * 1000)}
+        cluster.nodes[0].publish(namespace, key, {"data": b"1"}, old_id).expect(200)
     clients[0].put("identified", b"1", IF_ABSENT | create_tries()[0])
     clients[0].put("recent", b"1")
-    for key, expected_status in {"old": 412, "identified": 412, "recent": 503}.items():
+    for key, expected_status in {"old": 412, "late": 503, "identified": 412, "recent": 503}.items():
         clients[1].request("PUT", key, b"1", IF_ABSENT).expect(expected_status)
         clients[1].copy(
             f"{namespace}/recent", key, IF_ABSENT | {"x-amz-metadata-directive": "REPLACE"}

@@ -91,6 +91,14 @@ def test_aws_cli_over_tls_with_generated_credentials(cluster, bucket, files, tmp
     assert read_directory(tmp_path / "output") == files
 
 
+def test_rclone_checksum_sync_copies_a_changed_file_of_equal_size(cluster, envs, bucket, tmp_path):
+    source = write_directory(tmp_path / "source", {"file": b"old"})
+    for content in (b"old", b"new"):
+        (source / "file").write_bytes(content)
+        run_program(envs[0], RCLONE, "sync", "--checksum", source, f"pool:{bucket}")
+        assert BucketClient(cluster, cluster.nodes[1], bucket).get("file") == content
+
+
 def test_rclone(cluster, envs, bucket, files, tmp_path):
     def run_rclone(node_index, *arguments):
         return run_program(

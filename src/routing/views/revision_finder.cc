@@ -142,14 +142,23 @@ Task<Result<pb::Properties>> RevisionFinder::FindProperties(std::string namespac
   bool precedes_all_versions = properties.change_count() == 1;
   for (const std::vector<pb::View>& shard_views : history.views) {
     const pb::View& view = shard_views.front();
-    const pb::Properties& stored = view.has_drop() ? view.drop().properties() : view.properties();
+    const pb::Properties& stored = GetViewProperties(view);
     const bool is_view_later = token.has_max_time_ms()
                                    ? view.drop().time_ms() > token.max_time_ms()
                                    : view.position().index() >= token.shards(0).position().index();
     if (IsLaterThan(stored, token)) {
       precedes_all_versions |= stored.change_count() == 1;
     } else if (is_view_later && CoversPrefix(view, "")) {  // No copy means that there were none.
-      co_return stored;
+      if (!view.shares_attributes()) {
+        co_return stored;
+      }
+      pb::ViewQuery attribute_query;  // A list of views has no attributes.
+      attribute_query.set_view_id(view.id());
+      DEED_CO_ASSIGN_OR_RETURN(const History found,
+                               co_await QueryShards(namespace_name, attribute_query, deadline));
+      if (!found.views.empty() && !found.views[0][0].shares_attributes()) {
+        co_return GetViewProperties(found.views[0][0]);
+      }
     }
   }
   if (precedes_all_versions) {

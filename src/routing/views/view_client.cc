@@ -62,7 +62,8 @@ View DecodeView(std::string_view pool_id, const std::string& namespace_name,
           first.has_opening_time_ms() ? first.opening_time_ms() : first.time_ms()};
 }
 
-Task<Result<View>> ViewClient::OpenView(OpenViewRequest request, TimePoint deadline) {
+Task<Result<View>> ViewClient::OpenView(OpenViewRequest request, TimePoint deadline,
+                                        std::string reader_principal) {
   if (request.lease <= 0ms || std::cmp_greater(request.lease.count(), kMaxViewLeaseMs)) {
     co_return MakeError(StatusCode::kInvalidArgument, "lease is {} ms; it must be 1 to {} ms",
                         request.lease.count(), kMaxViewLeaseMs);
@@ -70,6 +71,7 @@ Task<Result<View>> ViewClient::OpenView(OpenViewRequest request, TimePoint deadl
   pb::ViewStep step;
   step.set_action(pb::ViewStep::OPEN);
   step.set_lease_ms(request.lease.count());
+  step.set_reader_principal(std::move(reader_principal));
   for (Backoff backoff(runtime_, 10ms, 250ms);;) {
     Result<View> view = co_await TryOpen(request, step, deadline);
     if (view.ok() || !IsTransient(view.code()) || !co_await backoff.Wait(deadline)) {
@@ -122,8 +124,14 @@ Task<Result<ViewClient::Replies>> ViewClient::CallShards(const std::string& name
   const auto [first, last] = GetShardRange(step.id());
   Replies replies(last - first + 1);
   const auto call = [&, first = first](size_t index) -> Task<Status> {
-    PeerRequest request =
-        CreateShardRequest(ShardId(GetShardName(namespace_name, first + index)), /*try_id=*/0);
+    const ShardId shard(GetShardName(namespace_name, first + index));
+    if (step.action() != pb::ViewStep::OPEN) {  // The caller's id must not create a shard.
+      DEED_CO_ASSIGN_OR_RETURN(const bool exists, co_await caller_.HasBinding(shard, deadline));
+      if (!exists) {
+        co_return Status();
+      }
+    }
+    PeerRequest request = CreateShardRequest(shard, /*try_id=*/0);
     request.message.set_generation(generation);
     *request.message.mutable_shard()->mutable_view() = step;
     DEED_CO_ASSIGN_OR_RETURN(replies[index], co_await caller_.Call(request, deadline));
@@ -154,7 +162,7 @@ Task<Result<ViewClient::Replies>> ViewClient::CallUntilAnswered(const ViewReques
 Task<Result<View>> ViewClient::RenewView(ViewRequest request, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const Replies replies,
                            co_await CallUntilAnswered(request, pb::ViewStep::RENEW, deadline));
-  if (!std::ranges::all_of(replies, HasView)) {
+  if (!std::ranges::all_of(replies, HasView) || replies[0].shard().views(0).shares_attributes()) {
     co_return MakeError(StatusCode::kExpired,
                         "view {} of namespace {} has expired, or was released or erased",
                         request.view_id, QuoteText(request.namespace_name));

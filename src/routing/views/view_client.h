@@ -20,8 +20,10 @@ class ViewClient {
         caller_(caller),
         shards_(shards) {}
 
-  // These implement the methods of deed::Node. The namespace must be valid.
-  Task<Result<View>> OpenView(OpenViewRequest request, TimePoint deadline);
+  // These implement the methods of deed::Node. The namespace must be valid. `reader_principal` is
+  // that of a credential without `write`, whose views have a limit of their own.
+  Task<Result<View>> OpenView(OpenViewRequest request, TimePoint deadline,
+                              std::string reader_principal = {});
   Task<Result<View>> RenewView(ViewRequest request, TimePoint deadline);
   Task<Result<bool>> ReleaseView(ViewRequest request, TimePoint deadline);
 
@@ -36,7 +38,7 @@ class ViewClient {
   // Gives `step` a new id, and sends it to the shards of `generation`.
   Task<Result<Replies>> OpenInShards(const std::string& namespace_name, uint32_t generation,
                                      pb::ViewStep& step, TimePoint deadline);
-  // Sends `step` to the shards that its id names.
+  // Sends `step` to the shards that its id names. The reply of an absent shard is empty.
   Task<Result<Replies>> CallShards(const std::string& namespace_name, uint32_t generation,
                                    const pb::ViewStep& step, TimePoint deadline);
   Task<Result<Replies>> CallUntilAnswered(const ViewRequest& request, pb::ViewStep::Action action,

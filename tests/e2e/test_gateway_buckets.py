@@ -1,0 +1,192 @@
+"""The gateway's answers for deleted, renamed, exchanged and recreated buckets."""
+
+import email.utils
+import json
+import time
+
+import pytest
+from gateway_client import IF_ABSENT, BucketClient, create_tries, find_texts, get_error
+from harness import wait_until
+from pool_objects import PoolObjects
+
+
+@pytest.fixture
+def bucket(cluster, namespace):
+    return BucketClient(cluster, cluster.nodes[0], namespace.replace("_", "-"))
+
+
+def delete_namespace(cluster, name, **fields):
+    cluster.nodes[1].commit({"type": "delete_namespace", "namespace": name, **fields}).expect(200)
+
+
+def transfer_namespace(cluster, kind, source, target):
+    cluster.nodes[1].commit({"type": kind, "namespace": source, "to_namespace": target}).expect(200)
+
+
+def start_upload(bucket, content=b"part"):
+    """Returns the id and the ETags of an upload of the key "large"."""
+    upload_id = bucket.create_upload("large")
+    return upload_id, {1: bucket.put("large", content, partNumber=1, uploadId=upload_id)}
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_each_request_to_an_absent_bucket_gets_no_such_bucket(cluster, bucket, is_renamed):
+    other = BucketClient(cluster, cluster.nodes[2], bucket.bucket + "-other")
+    other.put("key")
+    etag = bucket.put("key")
+    upload_id, etags = start_upload(bucket)
+    if is_renamed:
+        transfer_namespace(cluster, "rename_namespace", bucket.bucket, bucket.bucket + "-new")
+    else:
+        delete_namespace(cluster, bucket.bucket)
+    responses = [
+        bucket.request("GET"),
+        bucket.request("GET", list_type=2, prefix="k", delimiter="/"),
+        bucket.request("GET", max_keys=0),
+        bucket.request("GET", uploads=""),
+        bucket.request("DELETE"),
+        bucket.request("GET", "key"),
+        bucket.request("PUT", "key"),
+        bucket.request("PUT", "key", b"new", IF_ABSENT),
+        bucket.request("PUT", "key", b"new", {"If-Match": etag}),
+        bucket.request("DELETE", "key"),
+        bucket.request("DELETE", "key", headers=create_tries()[1]),
+        bucket.delete_keys(["key"]),
+        bucket.copy(f"/{other.bucket}/key", "key"),
+        other.copy(f"/{bucket.bucket}/key", "copy"),
+        bucket.request("POST", "large", uploads=""),
+        bucket.request("GET", "large", uploadId=upload_id),
+        bucket.complete_upload("large", upload_id, etags),
+        bucket.request("PUT", "large", b"part", partNumber=2, uploadId=upload_id),
+        bucket.request("DELETE", "large", uploadId=upload_id),
+    ]
+    assert [get_error(response) for response in responses] == ["404 NoSuchBucket"] * len(responses)
+    assert get_error(other.request("GET", "absent")) == "404 NoSuchKey"
+
+
+def test_retries_of_committed_writes_keep_their_answers_after_a_deletion(cluster, bucket):
+    upload_id, etags = start_upload(bucket)
+    writes = [
+        (create_tries(), lambda headers: bucket.request("PUT", "key", b"1", headers)),
+        (create_tries(), lambda headers: bucket.request("DELETE", "key", headers=headers)),
+        (
+            create_tries(),
+            lambda headers: bucket.complete_upload("large", upload_id, etags, headers),
+        ),
+    ]
+    assert [write(tries[0]).status for tries, write in writes] == [200, 204, 200]
+    delete_namespace(cluster, bucket.bucket)
+    assert [write(tries[1]).status for tries, write in writes] == [200, 204, 200]
+
+
+def test_create_bucket_does_not_take_the_name_of_a_renamed_table(cluster, bucket):
+    bucket.put("key", b"1")
+    transfer_namespace(cluster, "rename_namespace", bucket.bucket, bucket.bucket + "-new")
+    assert get_error(bucket.request("PUT")) == "409 BucketAlreadyExists"
+    transfer_namespace(cluster, "rename_namespace", bucket.bucket + "-new", bucket.bucket)
+    bucket.request("PUT").expect(200)
+    assert bucket.get("key") == b"1"
+
+
+@pytest.mark.parametrize("is_created_by_gateway", [False, True])
+def test_uploads_of_a_deleted_bucket_do_not_enter_its_successor(
+    cluster, bucket, is_created_by_gateway
+):
+    for _ in range(2):
+        upload_id, etags = start_upload(bucket)
+        delete_namespace(cluster, bucket.bucket, permanent=True)
+        if is_created_by_gateway:
+            bucket.request("PUT").expect(200)
+        else:
+            cluster.nodes[1].commit({"type": "set_properties", "namespace": bucket.bucket}).expect(
+                200
+            )
+        new_id, new_etags = start_upload(bucket, b"new")
+        assert find_texts(bucket.request("GET", uploads=""), "Upload/UploadId") == [new_id]
+        assert get_error(bucket.request("GET", "large", uploadId=upload_id)) == "404 NoSuchUpload"
+        assert get_error(bucket.complete_upload("large", upload_id, etags)) == "404 NoSuchUpload"
+        bucket.complete_upload("large", new_id, new_etags).expect(200)
+        assert bucket.get("large") == b"new"
+
+
+def test_erasure_ends_the_uploads_of_a_deleted_bucket(start_cluster):
+    cluster = start_cluster(2, "--in-memory", "--gc-interval", "0.2")
+    bucket = BucketClient(cluster, cluster.nodes[0], "events")
+    secret = b"content-of-an-unfinished-upload"
+    start_upload(bucket, secret)
+    delete_namespace(cluster, "events", permanent=True)
+    bucket.request("PUT").expect(200)
+    upload_id, etags = start_upload(bucket, b"new")
+    output = cluster.run_deed("gc", "erase", "--retention", "0", "--keep-uploads", "--json").stdout
+    assert json.loads(output)["multipart_upload_count"] == 1
+    objects = PoolObjects(cluster)
+    assert [key for key in objects.list_keys() if secret in objects.read_if_present(key)] == []
+    bucket.complete_upload("large", upload_id, etags).expect(200)
+
+
+@pytest.mark.parametrize("deletes_bucket", [False, True])
+def test_bucket_works_after_the_deletion_of_its_other_namespaces(cluster, bucket, deletes_bucket):
+    for suffix in ["/s3-uploads", "/s3-writes", *[""] * deletes_bucket]:
+        delete_namespace(cluster, bucket.bucket + suffix)
+    if deletes_bucket:
+        bucket.request("PUT").expect(200)
+    else:
+        first_try, second_try = create_tries()
+        bucket.request("POST", "large", headers=first_try, uploads="").expect(503)
+        bucket.create_upload("large", second_try)
+        bucket.request("PUT", "key", b"1", IF_ABSENT).expect(503)
+    bucket.put("key", b"2", {"If-Match": bucket.put("key", b"1", IF_ABSENT)})
+    bucket.complete_upload("large", *start_upload(bucket)).expect(200)
+
+
+def test_deleted_bucket_with_an_irregular_name_is_created_again(cluster, namespace):
+    bucket = BucketClient(cluster, cluster.nodes[0], namespace)
+    assert get_error(bucket.request("PUT")) == "400 InvalidBucketName"
+    bucket.put("key")
+    bucket.request("PUT").expect(200)
+    delete_namespace(cluster, namespace)
+    bucket.request("PUT").expect(200)
+    bucket.put("key")
+
+
+def test_created_bucket_is_a_source_and_a_target_of_transfers(cluster, bucket):
+    bucket.put("key", b"1")
+    staging, target = (
+        BucketClient(cluster, cluster.nodes[0], bucket.bucket + suffix) for suffix in ("-a", "-b")
+    )
+    staging.request("PUT").expect(200)
+    target.request("PUT").expect(200)
+    transfer_namespace(cluster, "exchange_namespaces", bucket.bucket, staging.bucket)
+    transfer_namespace(cluster, "rename_namespace", staging.bucket, target.bucket)
+    assert (bucket.list_keys(), target.list_keys()) == ([], ["key"])
+
+
+def test_exchange_advances_the_modification_time(cluster, bucket):
+    previous = BucketClient(cluster, cluster.nodes[0], bucket.bucket + "-previous")
+    previous.put("model", b"older")
+    bucket.put("model", b"newer")
+    old_date = bucket.request("GET", "model").expect(200).headers["Last-Modified"]
+    old_listing = find_texts(bucket.request("GET"), "Contents/LastModified")
+    wait_until(lambda: time.time() > email.utils.parsedate_to_datetime(old_date).timestamp() + 1.1)
+    transfer_namespace(cluster, "exchange_namespaces", bucket.bucket, previous.bucket)
+
+    response = bucket.request("GET", "model", headers={"If-Modified-Since": old_date}).expect(200)
+    assert response.body == b"older"
+    bucket.request("GET", "model", headers={"If-Unmodified-Since": old_date}).expect(412)
+    new_listing = find_texts(bucket.request("GET"), "Contents/LastModified")
+    assert new_listing > old_listing
+
+    mutation = {"type": "set_properties", "namespace": bucket.bucket, "overwrite": True}
+    cluster.nodes[1].commit(mutation).expect(200)
+    other = BucketClient(cluster, cluster.nodes[2], bucket.bucket)
+    assert find_texts(other.request("GET"), "Contents/LastModified") == new_listing
+    new_date = response.headers["Last-Modified"]
+    other.request("GET", "model", headers={"If-Modified-Since": new_date}).expect(304)
+
+
+def test_retry_with_a_checksum_finds_the_receipt_without_one(bucket):
+    first_try, second_try = create_tries()
+    etag = bucket.put("key", b"", first_try)  # As version 0.4.0 has stored it.
+    assert bucket.put("key", b"", second_try | {"x-amz-checksum-crc32": "AAAAAA=="}) == etag
+    other_content = second_try | {"x-amz-checksum-crc32": "g9zvtw=="}
+    assert get_error(bucket.request("PUT", "key", b"1", other_content)) == "400 InvalidRequest"
