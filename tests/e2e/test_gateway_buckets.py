@@ -1,6 +1,7 @@
 """The gateway's answers for deleted, renamed, exchanged and recreated buckets."""
 
 import email.utils
+import itertools
 import json
 import time
 
@@ -190,3 +191,23 @@ def test_retry_with_a_checksum_finds_the_receipt_without_one(bucket):
     assert bucket.put("key", b"", second_try | {"x-amz-checksum-crc32": "AAAAAA=="}) == etag
     other_content = second_try | {"x-amz-checksum-crc32": "g9zvtw=="}
     assert get_error(bucket.request("PUT", "key", b"1", other_content)) == "400 InvalidRequest"
+
+
+def test_create_bucket_ends_the_deletion_of_a_split_table(start_cluster):
+    cluster = start_cluster(3, "--in-memory", "--split-load", "2")
+    node = cluster.nodes[0]
+    creation = {"type": "set_properties", "namespace": "events", "shard_key_delimiter": "/"}
+    node.commit(creation).expect(200)
+    indexes = itertools.count()
+
+    def publish_and_check_split():
+        node.publish("events", f"{next(indexes)}/part", {"f": b"1"}).expect(200)
+        changes = node.request("GET", "/v1/fleet").json["placement_changes"]
+        return any(change["kind"] == "split" for change in changes)
+
+    wait_until(publish_and_check_split)
+    delete_namespace(cluster, "events")
+    bucket = BucketClient(cluster, node, "events")
+    bucket.request("PUT").expect(200)
+    bucket.request("HEAD").expect(200)
+    bucket.put("key")
