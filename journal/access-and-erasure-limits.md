@@ -20,4 +20,4 @@ Two suspicions concerned the erasure itself:
 
 - A view that keeps only replaced properties did not delay the report of a shard. No trial showed an effect, since the view ends in the step that reads the request. `ShardViews::IsErased` now counts it anyway, and
   `ViewLimitsTest.ErasureEndsAViewThatKeepsOnlyAReplacedSchema` covers the case.
-- The report of an erasure counts the deletions of its own actor. So it omits the objects that a server's collector deletes meanwhile.
+- The report of an erasure omits the objects that only the sweep has found. They are deleted, but counted in `gc.deleted_unrecorded_keys`, apart from the recorded objects. That is unchanged.
