@@ -9,8 +9,10 @@
 #include "attempt/reader.h"
 #include "attempt/replacement.h"
 #include "catalog/internal_parts.h"
+#include "catalog/run_inheritance.h"
 #include "fsck/fsck_catalog.h"
 #include "repair/run_salvage.h"
+#include "repair/salvage_edit.h"
 
 namespace deed {
 namespace {
@@ -92,6 +94,54 @@ Task<Status> SalvageRunsOfControlParts(FsckContext& context, Salvage& salvage) {
   co_return salvage.replica.ApplyPiece(std::move(expiry));
 }
 
+Task<Status> ReplaceRunsAfterLoss(FsckContext& context, Salvage& salvage) {
+  const PartTable table = salvage.replica.state().part_table();
+  if (table.runs().empty()) {
+    co_return Status();
+  }
+  if (salvage.losses.empty()) {
+    DEED_CO_ASSIGN_OR_RETURN(const bool has_lost_run,
+                             co_await HasLostRun(context, table.runs().GetRuns()));
+    if (!has_lost_run) {
+      co_return Status();
+    }
+  }
+  DEED_CO_ASSIGN_OR_RETURN(SalvagedTable salvaged, co_await SalvageStoredParts(context, table));
+  if (!salvaged.losses.empty()) {
+    salvage.exact_time_ms = 0;
+    salvage.has_incomplete_delta = true;
+    AddRunLosses(std::move(salvaged.losses), salvage);
+  }
+  // A removal after a lost flush has left no shadow.
+  std::erase_if(salvaged.stored_parts,
+                [&](const PartPointer& part) { return salvage.replica.HasRemoved(*part); });
+  co_return salvage.losses.empty() ? Status()
+                                   : salvage.replica.ReplaceRuns(std::move(salvaged.stored_parts));
+}
+
+// The purge of a detached drop leaves no shadows. It has passed the parts of a lost record, which
+// had their retained copies too.
+Task<Status> RetainPurgedFormerParts(FsckContext& context, Salvage& salvage) {
+  for (const PartPointer& control_part : ListSalvagedParts(salvage, kFormerRunsPrefix)) {
+    pb::FormerRuns former;
+    ParseControlPart(*control_part, former);
+    if (former.run_set().drop_list().drops().empty()) {
+      continue;
+    }
+    const PartTable former_table = LoadRunSet(former.run_set());
+    DEED_CO_ASSIGN_OR_RETURN(SalvagedTable salvaged,
+                             co_await SalvageStoredParts(context, former_table));
+    const PartTable& table = salvage.replica.state().part_table();
+    std::erase_if(salvaged.stored_parts, [&](const PartPointer& part) {
+      const pb::DropList::Drop* drop = table.FindDrop(*part);
+      return drop == nullptr || drop->position() != former_table.FindDropPosition(*part) ||
+             (drop->former_position() != 0 && part->name() >= drop->next_name());
+    });
+    DEED_CO_RETURN_IF_ERROR(AddRetainedCopies(salvage, std::move(salvaged.stored_parts)));
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<GetReply>> ReadWholeObject(PoolAccess& pool, std::string key, TimePoint deadline) {
@@ -144,29 +194,10 @@ Task<Result<bool>> HasLostRun(FsckContext& context, std::vector<CatalogRunPointe
 }
 
 Task<Status> SalvageCatalogRuns(FsckContext& context, Salvage& salvage) {
+  DEED_CO_RETURN_IF_ERROR(salvage.replica.RestoreEndedDrops());
   DEED_CO_RETURN_IF_ERROR(co_await SalvageRunsOfControlParts(context, salvage));
-  const PartTable table = salvage.replica.state().part_table();
-  if (table.runs().empty()) {
-    co_return Status();
-  }
-  if (salvage.losses.empty()) {
-    DEED_CO_ASSIGN_OR_RETURN(const bool has_lost_run,
-                             co_await HasLostRun(context, table.runs().GetRuns()));
-    if (!has_lost_run) {
-      co_return Status();
-    }
-  }
-  DEED_CO_ASSIGN_OR_RETURN(SalvagedTable salvaged, co_await SalvageStoredParts(context, table));
-  if (!salvaged.losses.empty()) {
-    salvage.exact_time_ms = 0;
-    salvage.has_incomplete_delta = true;
-    AddRunLosses(std::move(salvaged.losses), salvage);
-  }
-  // A removal after a lost flush has left no shadow.
-  std::erase_if(salvaged.stored_parts,
-                [&](const PartPointer& part) { return salvage.replica.HasRemoved(*part); });
-  co_return salvage.losses.empty() ? Status()
-                                   : salvage.replica.ReplaceRuns(std::move(salvaged.stored_parts));
+  DEED_CO_RETURN_IF_ERROR(co_await ReplaceRunsAfterLoss(context, salvage));
+  co_return salvage.losses.empty() ? Status() : co_await RetainPurgedFormerParts(context, salvage);
 }
 
 }  // namespace deed

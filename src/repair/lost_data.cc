@@ -164,7 +164,7 @@ class ShardDiscarder {
     };
     DEED_CO_ASSIGN_OR_RETURN(PartPointer part, co_await FindPart(find_retained, leader));
     if (part != nullptr) {  // Once it is removed, no check finds the copies in these runs.
-      DEED_CO_RETURN_IF_ERROR(co_await HideInSources(leader->state().part_table(), part));
+      DEED_CO_RETURN_IF_ERROR(co_await HideInSources(part));
       DEED_CO_ASSIGN_OR_RETURN(part, co_await FindPart(find_retained, leader));
     }
     if (part == nullptr) {
@@ -246,18 +246,17 @@ class ShardDiscarder {
     return change;
   }
 
-  // S117: the views of the shards from which `table` has inherited runs list `lost` from their
-  // former runs, which hold no reference to its bytes.
-  Task<Status> HideInSources(const PartTable& table, PartPointer lost) {
+  // S117: the views of the shards from which this one has inherited runs list `lost` from their
+  // former runs, which hold no reference to its bytes. So does the undo of its own detached drop.
+  Task<Status> HideInSources(PartPointer lost) {
     std::set<std::string> visited_shards;
-    std::set<std::string> sources;
+    std::set<std::string> sources = {shard_.namespace_name()};
     const auto add_sources = [&](const PartTable& heir) {
       VisitViews(heir, [&](const PartPointer& /*part*/, const pb::View& view) {
         sources.insert(view.inheritance().source_shards().begin(),
                        view.inheritance().source_shards().end());
       });
     };
-    add_sources(table);
     while (!sources.empty()) {
       const std::string shard = sources.extract(sources.begin()).value();
       if (visited_shards.insert(shard).second) {
@@ -280,7 +279,7 @@ class ShardDiscarder {
            entry != table.map().end() && entry->second->name().starts_with(kFormerRunsPrefix);
            ++entry) {
         ParseControlPart(*(control_part = entry->second), former);
-        if (PartPointer part = LoadRunSet(former.run_set()).Find(name, blocks);
+        if (PartPointer part = LoadRunSet(former.run_set()).FindBoundOrDropped(name, blocks);
             part != nullptr && GetPartIdentity(*part, name) == GetPartIdentity(lost, name)) {
           return part;
         }

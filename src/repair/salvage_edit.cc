@@ -49,6 +49,15 @@ Status AddPartnerLinks(Salvage& salvage, const pb::Intent& intent) {
   return salvage.replica.ApplyPiece(DecodedPiece(std::move(piece)));
 }
 
+Status AddRetainedCopies(Salvage& salvage, std::vector<PartPointer> parts) {
+  const PartTable& table = salvage.replica.state().part_table();
+  parts = RetainDroppedParts(table, std::move(parts));
+  std::erase_if(parts, [&](const PartPointer& part) {  // A repack may have moved that copy.
+    return table.FindResident(part->name()) != nullptr;
+  });
+  return EditSalvage(salvage, {}, std::move(parts));
+}
+
 Status PurgeDroppedParts(Salvage& salvage) {
   const PartTable& table = salvage.replica.state().part_table();
   const auto dropped = std::views::values(table.dropped_map());
@@ -58,7 +67,8 @@ Status PurgeDroppedParts(Salvage& salvage) {
     const pb::DropList::Drop* drop = table.FindDrop(*part);
     return drop == nullptr || table.FindFormerTable(*drop) != nullptr;
   });
-  return EditSalvage(salvage, removed, RetainDroppedParts(table, std::move(retainable)));
+  DEED_RETURN_IF_ERROR(AddRetainedCopies(salvage, std::move(retainable)));
+  return EditSalvage(salvage, removed, {});
 }
 
 }  // namespace deed

@@ -21,6 +21,9 @@ Status RemoveIntent(Salvage& salvage, uint64_t try_id);
 // S74: numbers the transaction of `intent`, as its lost resolution has done.
 Status AddPartnerLinks(Salvage& salvage, const pb::Intent& intent);
 
+// Retains each of the dropped `parts` that a view or an undo contains, unless it has a copy (S65).
+Status AddRetainedCopies(Salvage& salvage, std::vector<PartPointer> parts);
+
 // Purges the resident dropped parts. After a lost record, their drop may have ended or have been
 // detached, or their names may belong to another shard.
 Status PurgeDroppedParts(Salvage& salvage);

@@ -128,6 +128,7 @@ void ShardReplica::StartNextTerm() {
 Status ShardReplica::ApplyPiece(DecodedPiece piece) {
   DEED_CHECK(role_ == Role::kFollower);
   if (tolerates_lost_changes_) {
+    RecordDrops();
     // Only the first piece of a snapshot or a delta has `last_index`, and it may be the lost one.
     uint64_t last_index = piece.other_fields.last_index();
     for (const std::string& name : piece.other_fields.removed_names()) {
@@ -157,6 +158,7 @@ Status ShardReplica::ApplyChange(const pb::Change& change, const pb::Slot& slot)
   if (!tolerates_lost_changes_) {
     return state_.Apply(change, slot);
   }
+  RecordDrops();
   if (change.is_former_purge()) {  // A part of the shard may have the same name.
     return state_.Apply(change, slot);
   }
@@ -234,6 +236,26 @@ void ShardReplica::RecordRemoval(const std::string& name, uint64_t max_bound_ind
 bool ShardReplica::HasRemoved(const SerializedPart& part) const {
   const auto entry = removed_bound_indexes_.find(std::string(part.name()));
   return entry != removed_bound_indexes_.end() && part.GetFields().GetBoundIndex() <= entry->second;
+}
+
+void ShardReplica::RecordDrops() {
+  for (const pb::DropList::Drop& drop : state_.part_table().drop_list().drops()) {
+    pb::DropList::Drop& seen = seen_drops_[drop.position()] = drop;
+    seen.clear_former_position();
+    seen.clear_next_name();
+  }
+}
+
+Status ShardReplica::RestoreEndedDrops() {
+  std::map<uint64_t, pb::DropList::Drop> drops = std::exchange(seen_drops_, {});
+  for (const pb::DropList::Drop& drop : state_.part_table().drop_list().drops()) {
+    drops[drop.position()] = drop;
+  }
+  pb::SnapshotPiece piece;
+  for (auto& [position, drop] : drops) {
+    *piece.mutable_drop_list()->add_drops() = std::move(drop);
+  }
+  return state_.LoadPiece(DecodedPiece(std::move(piece)));
 }
 
 Status ShardReplica::RemoveParts(const std::vector<PartPointer>& parts) {

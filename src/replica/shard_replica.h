@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -41,6 +42,9 @@ class ShardReplica {
   Status ApplyPiece(DecodedPiece piece);
   // For a repair: removes resident parts, without a shadow and without an effect on HasRemoved.
   Status RemoveParts(const std::vector<PartPointer>& parts);
+  // For a repair: lists the drops again that have ended after a lost change. The state may still
+  // have their parts, if it lacks a purge or the move that has detached them.
+  Status RestoreEndedDrops();
   // For a repair: removes all runs, and makes `parts` resident.
   Status ReplaceRuns(std::vector<PartPointer> parts);
   // Applies the changes of the current term, unless the cursor has passed `segment`.
@@ -68,6 +72,7 @@ class ShardReplica {
   enum class Role { kFollower, kLeader };
 
   Status ApplyChange(const pb::Change& change, const pb::Slot& slot);
+  void RecordDrops();
   Status AdaptCatalogEdit(pb::CatalogEdit& edit);
 
   ShardId id_;
@@ -78,6 +83,7 @@ class ShardReplica {
   bool is_released_ = false;
   bool tolerates_lost_changes_ = false;
   std::optional<uint64_t> last_output_tier_;  // Set once a lost change has edited the runs.
+  std::map<uint64_t, pb::DropList::Drop> seen_drops_;  // By position. Only for RestoreEndedDrops.
   // By name: the greatest bound index of a removed part. Only for HasRemoved.
   absl::flat_hash_map<std::string, uint64_t> removed_bound_indexes_;
   // The names that segments after the last loaded checkpoint changed, with the segments' sequence

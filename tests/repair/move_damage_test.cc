@@ -1,6 +1,7 @@
 // Damage beside splits, joins and transfers.
 #include "leader/catalog_maintainer.h"
 #include "sim/damage/move_scenario.h"
+#include "sim/stored_message.h"
 #include "tests/repair/repair_fixture.h"
 
 namespace deed {
@@ -73,7 +74,58 @@ class MoveDamageTest : public ::testing::Test, public RepairCluster {
                     .ok());
   }
 
+  // Returns the names that the undo of the latest drop has.
+  std::vector<std::string> ListUndo(sim::SimNode& node) {
+    const Result<PartPage> page = node.Run(node.core().ListParts(
+        "table", {.limit = 1000, .revision = revision_before_drop_}, kNoDeadline));
+    EXPECT_TRUE(page.ok()) << page.status().message();
+    std::vector<std::string> names;
+    for (const PartInfo& part : page.ok() ? page->parts : std::vector<PartInfo>()) {
+      names.push_back(part.name);
+    }
+    return names;
+  }
+
+  void DropTable(sim::SimNode& node) {
+    revision_before_drop_ = node.Run(node.core().ListParts("table", {}, kNoDeadline))->revision;
+    ASSERT_THAT(Commit(node, {{Drop{"table", ""}}}), IsCommitted());
+  }
+
+  // Exchanges "table" during the purge of its 100 parts, and crashes its leader after that purge.
+  // Returns the segments of the exchange and of the rest of the purge that `is_selected` accepts.
+  std::vector<std::string> ExchangeDuringPurge(
+      const std::function<bool(const pb::Change&)>& is_selected) {
+    GetConfig().tuning.leader.purge_step_bytes = 1000;
+    GetConfig().tuning.leader.max_parts_per_change = 8;
+    GetConfig().tuning.leader.log.checkpoint_segment_count = 4096;
+    GetConfig().tuning.leader.adoption_checkpoint_delay = 60min;
+    sim::SimNode& node = cluster.StartNode("node");
+    EXPECT_THAT(Publish(node, "other", "kept"), IsCommitted());
+    for (int index = 0; index < 100; ++index) {
+      EXPECT_THAT(Publish(node, "table", std::to_string(index)), IsCommitted());
+    }
+    Flush(node);
+    RunFor(10s);
+    node.store().SetInterceptor([](const sim::StoreEvent& event) {  // No checkpoint has the rest.
+      return event.key.contains("checkpoints/") ? Duration(60min) : Duration::zero();
+    });
+    DropTable(node);
+    EXPECT_THAT(Commit(node, {{ExchangeNamespaces{"table", "other"}}}), IsCommitted());
+    const ShardLeaderPointer shard = node.core().components().own_log.Find(ShardId("table"));
+    EXPECT_TRUE(
+        cluster.scheduler().RunUntil([&] { return !shard->state().part_table().has_drops(); }));
+    EXPECT_THAT(Publish(node, "later", "part"), IsCommitted());
+    std::vector<std::string> keys = ListSegments(GetLog(node));
+    std::erase_if(keys, [&](const std::string& key) {
+      const auto segment = sim::DecodeOrAbort<pb::Segment>(GetObjects().Get(key)->body);
+      return std::ranges::none_of(segment.changes(), is_selected);
+    });
+    cluster.CrashNode(node);
+    return keys;
+  }
+
   CatalogRunPointer run_;
+  std::string revision_before_drop_;
 };
 
 TEST_F(MoveDamageTest, CopiesWithDifferentCorruptBlocksAreCombined) {
@@ -187,7 +239,7 @@ TEST_F(MoveDamageTest, LostPartOfAnUnpurgedDropIsFoundAndDiscarded) {
       ASSERT_THAT(Publish(node, "table", fmt::format("{}-{}", is_renamed, index)), IsCommitted());
     }
     Flush(node);
-    ASSERT_THAT(Commit(node, {{Drop{"table", ""}}}), IsCommitted());
+    DropTable(node);
     if (is_renamed) {
       ASSERT_THAT(Commit(node, {{RenameNamespace{"table", "renamed"}}}), IsCommitted());
     }
@@ -202,9 +254,31 @@ TEST_F(MoveDamageTest, LostPartOfAnUnpurgedDropIsFoundAndDiscarded) {
     sim::SimNode& server = cluster.StartNode("server");
     ASSERT_THAT(Commit(server, {{SetProperties{"table", {}, {}, true}}}), IsCommitted());
     RunFor(2min);  // The purge ends.
+    EXPECT_EQ(ListUndo(server).size(), 300);
     EXPECT_THAT(FindProblems(), IsEmpty());
     cluster.CloseNode(server);
   }
+}
+
+TEST_F(MoveDamageTest, LostResolutionOfAnExchangeBringsNoDroppedPartBack) {
+  DeleteObjects(ExchangeDuringPurge([](const pb::Change& change) { return change.is_transfer(); }));
+  Repair(kDiscard);
+  EXPECT_THAT(ListStoredNames("table"), ElementsAre("kept"));
+  EXPECT_THAT(ListStoredNames("other"), IsEmpty());
+  EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
+TEST_F(MoveDamageTest, UndoKeepsThePartsOfALostRecordOfADetachedPurge) {
+  DeleteObjects({ExchangeDuringPurge([](const pb::Change& change) {
+                   return change.is_former_purge();
+                 }).at(1)});
+  Repair(kDiscard);
+  EXPECT_THAT(FindProblems(), IsEmpty());
+  sim::SimNode& server = cluster.StartNode("server");
+  ASSERT_THAT(Publish(server, "table", "new"), IsCommitted());
+  const PartTable& table =
+      server.core().components().own_log.Find(ShardId("table"))->state().part_table();
+  EXPECT_EQ(table.GetUsage().retained_count, 100);
 }
 
 TEST_F(MoveDamageTest, RunningNodeServesATableAfterItsSecondRepair) {
