@@ -8,6 +8,6 @@
 
 **Fix.** The receipt has a digest of the id and of the manifest of each upload. An unknown upload must have the committed id, and a known one beside it the committed manifest.
 Otherwise the answer is `unresolved` or 422. Putting the manifest id into the `upload_id` was rejected: a large part has none until all its blobs are hashed, and an open upload gets its id before its files.
-The cost is 8 bytes for each upload in the receipt, and one more try for a client whose node has lost the upload of its retry. Receipts of earlier versions lack the digests, and match as before until they expire.
+The cost is 8 bytes for each upload in the receipt, and one more try for a client whose node has lost the upload of its retry. A receipt without the digests, as that of a direct publish or of an earlier version, matches no unknown upload.
 
 **Test.** `tests/e2e/test_unknown_uploads.py`.

@@ -26,3 +26,11 @@ def test_an_unknown_upload_is_compared_by_its_id(cluster, namespace):
     unknown_id = stage_content(b"other", cluster.nodes[1])
     for upload_ids in ((first_id, unknown_id), (second_id, first_id)):
         assert commit_uploads(*upload_ids).json["outcome"] == "unresolved"
+
+
+def test_an_unknown_upload_does_not_match_a_publish(cluster, namespace):
+    node = cluster.nodes[0]
+    headers = {"Idempotency-Key": create_operation_id()}
+    node.publish(namespace, "part", {"f": b"first"}, headers).expect(200)
+    put = {"type": "put", "namespace": namespace, "name": "part", "upload_id": "unknown"}
+    assert node.commit(put, headers=headers).json["outcome"] == "unresolved"

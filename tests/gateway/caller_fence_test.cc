@@ -157,6 +157,32 @@ TEST_F(CallerFenceTest, AWriteCommitsAlthoughOthersWriteItsNameDuringEachCheck) 
   EXPECT_EQ(ReadFinalObject(), "other");  // It did not have to wait for the last of them.
 }
 
+TEST_F(CallerFenceTest, ACopyKeepsItsLockWhileItReadsItsSourceFromAnotherLeader) {
+  sim::SimNode& source_node = gateway_->node();
+  CommitMutations(source_node, {Put{.namespace_name = "source", .name = "a", .is_empty = true}});
+  const Clone copy{.namespace_name = "source",
+                   .name = "a",
+                   .to_name = "key",
+                   .to_namespace = "bucket",
+                   .overwrite = true};
+  sim::SimCaller caller;
+  sim::SimNode& node = leader_.node();
+  const auto write_repeatedly = [&]() -> Task<> {
+    for (int index = 0; index < 2000; ++index) {
+      SpawnFuture(node.tasks(), leader_.WriteObject({"bucket", "key", "other"}, 1min));
+      co_await Sleep(node.runtime(), 1ms);
+    }
+  };
+  node.tasks().Spawn(write_repeatedly());
+  cluster_.scheduler().RunFor(1ms);
+  const uint64_t check_count = GetCounter("node.caller_checks");
+  const auto result =
+      SpawnFuture(source_node.tasks(), source_node.core().Commit({.mutations = {copy}}, &caller));
+  cluster_.scheduler().RunFor(20s);
+  ASSERT_TRUE(result.IsReady() && result.Get().ok());
+  EXPECT_EQ(GetCounter("node.caller_checks"), check_count + 2);
+}
+
 TEST_F(CallerFenceTest, ACopyGetsNoTtl) {
   CommitMutations(leader_.node(),
                   {Put{.namespace_name = "bucket", .name = "a", .is_empty = true, .ttl = 1min}});

@@ -36,18 +36,14 @@ void AddCurrentPosition(const WriteHistory& history, pb::CallerFence& fence) {
 
 }  // namespace
 
-void CallerFences::ResumeHold(pb::CallerFence& fence, Preparation& preparation) {
+void CallerFences::ResumeHold(const pb::CallerFence& fence, Preparation& preparation) {
   const auto entry = holds_.find(fence.hold_id());
   if (entry == holds_.end()) {
     return;
   }
   preparation.transaction = std::move(entry->second.transaction);
-  for (const ShardLeaderPointer& shard : entry->second.shards) {
-    if (shard->control().locks().Find(fence.hold_id()) != nullptr) {
-      AddCurrentPosition(shard->gate().write_history(), fence);
-    }
-  }
-  ReleaseHold(fence.hold_id());
+  preparation.held_lock_id = fence.hold_id();
+  preparation.held_shards = entry->second.shards;
 }
 
 std::optional<pb::Reply> CallerFences::CheckFence(const pb::CallerFence& fence,
@@ -58,7 +54,11 @@ std::optional<pb::Reply> CallerFences::CheckFence(const pb::CallerFence& fence,
   }
   bool is_covered = true;
   for (const std::string& name : preparation.locked_names) {
-    WriteHistory& history = FindMutatedShard(preparation, name)->gate().write_history();
+    const ShardLeaderPointer shard = FindMutatedShard(preparation, name);
+    if (shard->control().locks().Find(preparation.held_lock_id) != nullptr) {
+      continue;  // The names have been locked since before the sender's check.
+    }
+    WriteHistory& history = shard->gate().write_history();
     if (!history.is_started()) {
       history.Start(GenerateId());
     }
@@ -141,7 +141,7 @@ uint64_t CallerFences::TryLockNames(const pb::CallerFence& fence, const Preparat
   for (size_t index = 0; index < shards.size(); ++index) {
     LockTable::Lock lock{.state = LockTable::State::kGranted,
                          .token = hold_id,
-                         .inquiry_time = TimePoint::max()};  // Only ReleaseHold ends it.
+                         .inquiry_time = TimePoint::max()};  // Its timer or its operation ends it.
     lock.intent.set_try_id(hold_id);
     lock.intent.set_home_shard(shards[index]->namespace_name());
     *lock.intent.mutable_scope() = std::move(scopes[index]);

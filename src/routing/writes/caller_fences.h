@@ -19,9 +19,9 @@ class CallerFences {
  public:
   explicit CallerFences(Runtime& runtime) : runtime_(runtime) {}
 
-  // Ends the hold that `fence` names, if it still exists. Its transaction moves to `preparation`,
-  // and `fence` advances to the present in the shards whose names it has kept locked.
-  void ResumeHold(pb::CallerFence& fence, Preparation& preparation);
+  // Passes the transaction or the locks of the hold that `fence` names to `preparation`, if that
+  // hold still exists. Its locks still expire.
+  void ResumeHold(const pb::CallerFence& fence, Preparation& preparation);
 
   // For an operation that one record executes. Returns the CHECK_CALLER reply, unless the record
   // may be appended before the next suspension.

@@ -47,8 +47,6 @@ uint64_t EstimateSnapshotBytes(const SerializedPart& part) {
   return kSnapshotCopyCount * part.bytes().size() + kBytesPerPart;
 }
 
-bool IsGranted(const LockTable::Lock& lock) { return lock.state != LockTable::State::kQueued; }
-
 }  // namespace
 
 Preparation::Preparation(SessionPointer session, const pb::Request& request)
@@ -67,6 +65,7 @@ Preparation::Preparation(SessionPointer session, const pb::Request& request)
 }
 
 Preparation::~Preparation() {
+  ReleaseHeldLocks();
   if (pin_) {
     session->RemovePin(*pin_);
   }
@@ -80,6 +79,13 @@ SnapshotQueue::iterator Preparation::JoinQueue(std::shared_ptr<SnapshotQueue> qu
   DEED_CHECK(queue_ == nullptr);
   queue_ = std::move(queue);
   return queue_entry_ = queue_->insert(queue_->end(), size_bytes);
+}
+
+void Preparation::ReleaseHeldLocks() {
+  for (const ShardLeaderPointer& shard : std::exchange(held_shards, {})) {
+    shard->control().locks().Erase(held_lock_id);
+    shard->gate().NotifyChange();
+  }
 }
 
 void Preparation::Pin(Epoch epoch) {
@@ -151,10 +157,13 @@ Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, T
         (!control.IsSoleShard() && StatesSequence(operation, name))) {
       return Need::kIntents;
     }
-    const bool is_locked = control.locks().FindOverlap(lock.scope(), IsGranted) != nullptr;
+    const auto is_blocking = [this](const LockTable::Lock& other) {
+      return other.state != LockTable::State::kQueued && other.intent.try_id() != held_lock_id;
+    };
+    const bool is_locked = control.locks().FindOverlap(lock.scope(), is_blocking) != nullptr;
     // Locks within a prefix, and shared ones, may overlap without end. Only a try can queue.
     if (is_locked && (!lock.scope().prefixes().empty() ||
-                      control.locks().FindWriter(lock.scope(), IsGranted) == nullptr)) {
+                      control.locks().FindWriter(lock.scope(), is_blocking) == nullptr)) {
       return Need::kIntents;
     }
     is_blocked =
@@ -192,6 +201,7 @@ Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::N
                                                               deadline);
   }
   if (need == Preparation::Need::kUnlock) {
+    preparation.ReleaseHeldLocks();
     co_return co_await WaitForUnlock(std::move(preparation.blocking_shard), deadline);
   }
   if (need == Preparation::Need::kMemory) {  // The operation holds no lock yet.
@@ -205,6 +215,7 @@ Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::N
   if (need == Preparation::Need::kCopiedParts && preparation.ignored_sources.empty()) {
     co_return Status();
   }
+  preparation.ReleaseHeldLocks();
   preparation.transaction =
       std::make_unique<DistributedTransaction>(commit_, preparation.session, std::move(home));
   DEED_CO_RETURN_IF_ERROR(co_await preparation.transaction->Prepare(

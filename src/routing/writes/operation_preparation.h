@@ -41,6 +41,9 @@ class Preparation {
   // appends. Requires that the session leads the home shard.
   Need CollectNamespaces(TimePoint now);
 
+  // Erases the locks of `held_lock_id`, if they still exist.
+  void ReleaseHeldLocks();
+
   const SessionPointer session;
   const pb::Operation& operation;
   const ShardId home_id;
@@ -53,6 +56,10 @@ class Preparation {
   bool needs_memory = false;
   ShardLeaderPointer blocking_shard;  // For kUnlock.
   std::unique_ptr<DistributedTransaction> transaction;
+  // S92: the locks that have kept other writes from its names since its sender's check. They do not
+  // block this operation, and end before it waits for any other lock.
+  uint64_t held_lock_id = 0;
+  std::vector<ShardLeaderPointer> held_shards;
 
  private:
   Need CollectLockedNamespace(const std::string& name, TimePoint now);

@@ -46,8 +46,12 @@ void AddUploadContentDigests(pb::Operation& operation) {
 UploadComparison CompareUploads(const pb::Operation& operation, const pb::Receipt& receipt) {
   UploadComparison result = UploadComparison::kEqual;
   if (operation.content_digest() != 0 || receipt.refusal() != pb::Receipt::NONE ||
-      operation.upload_digests_size() != receipt.upload_digests_size()) {
+      receipt.content_digest() == 0 || operation.upload_digests().empty()) {
     return result;
+  }
+  if (operation.upload_digests_size() != receipt.upload_digests_size()) {
+    return UploadComparison::kUnknown;  // The committed uploads had no ids, or it did not store
+                                        // them.
   }
   for (int index = 0; index < receipt.upload_digests_size(); ++index) {
     const uint64_t own = operation.upload_digests(index);

@@ -19,7 +19,7 @@ void AddUploadContentDigests(pb::Operation& operation);
 enum class UploadComparison : uint8_t { kEqual, kDifferent, kUnknown };
 
 // Compares the uploads of a retry with those that `receipt` has committed. Returns kEqual if the
-// content digests have decided that already, or if either side has no upload digests.
+// content digests have decided that already, or if the retry's uploads have no ids.
 UploadComparison CompareUploads(const pb::Operation& operation, const pb::Receipt& receipt);
 
 }  // namespace deed
