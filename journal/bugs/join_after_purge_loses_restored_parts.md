@@ -23,3 +23,4 @@ transfer commits. A proof before the lock's reply was tried and reverted: it add
 
 **Tests.** `PendingDropTest.AJoinIgnoresTheMisplacedShadowsOfAnEarlierRelease` and `...OfTheRoot` build the state of 0.5.0, and failed before the fix. `RunOracle` now requires that each flushed name is in its
 shard's range, and that a move leaves no resident dropped part. The first of these checks alone failed in none of 1,010 seeds before the fix, so `deed-sim --drops` was added, with slow purges and an exact model.
+In one manual run, 0.5.0 itself left 1,585 such entries. After the upgrade, fsck warned of them, and the join kept all 4,350 parts.
