@@ -1000,7 +1000,7 @@ components:
         start_after: {type: string}
         keep_existing: {type: boolean}
         dry_run: {type: boolean}
-        restart: {type: boolean}
+        restart: {type: boolean, description: Requires an Idempotency-Key.}
     RestoreReport:
       type: object
       description: While truncated, repeat the request with next_start_after as start_after.

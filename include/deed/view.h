@@ -71,9 +71,8 @@ struct RestoreRequest {
   std::string prefix = {};
   std::string start_after = {};
   // If false, the request fails with kPreconditionFailed if `to_namespace` has a part that the
-  // state lacks. If true, such parts stay, and keep their names. In `namespace_name` itself, it
-  // then fails only for a part that such a part may have replaced, as by a merge, unless
-  // `restarts`.
+  // state lacks, or other attributes. If true, such parts stay, and keep their names. It then fails
+  // only for a part that such a part may have replaced, as by a merge, unless `restarts`.
   bool keeps_existing = false;
   bool is_dry_run = false;  // Only counts the parts of the state, and ignores `to_namespace`.
   std::chrono::milliseconds timeout = kDefaultTimeout;  // For each page and each transaction.

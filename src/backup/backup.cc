@@ -12,6 +12,7 @@
 #include "backup/destination.h"
 #include "backup/namespace_plan.h"
 #include "backup/namespace_switch.h"
+#include "backup/parallel_jobs.h"
 #include "backup/part_staging.h"
 #include "backup/pending_switches.h"
 #include "backup/source_markers.h"
@@ -19,6 +20,7 @@
 #include "backup/task_scheduler.h"
 #include "base/errors.h"
 #include "base/names.h"
+#include "migration/import_record.h"
 
 namespace deed {
 namespace {
@@ -179,6 +181,28 @@ class BackupRun {
   Json report_;
 };
 
+// S104. An update may have used a transfer, but has always changed a table together with its
+// markers.
+Task<Status> AssignImportMarkers(const NodeClient& pool) {
+  DEED_CO_ASSIGN_OR_RETURN(const auto all_names, co_await pool.ListNamespaces(""));
+  for (const std::string& marker_namespace : all_names) {
+    if (!IsMarkerNamespace(marker_namespace)) {
+      continue;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(
+        const auto names,
+        co_await SelectImportedNamespaces(pool, all_names, marker_namespace, /*revision=*/""));
+    const auto assign_markers = [&](size_t index) -> Task<Status> {
+      ImportRecord record(pool, names[index]);
+      DEED_CO_RETURN_IF_ERROR(co_await record.Open());
+      co_return co_await record.AssignToTable();
+    };
+    DEED_CO_RETURN_IF_ERROR(co_await RunParallelJobs(
+        pool.runtime(), names.size(), PipelineOptions().concurrency, assign_markers));
+  }
+  co_return Status();
+}
+
 // The recovery would remove the staged parts, which may be the only copies that remain.
 Task<Status> CheckFirstRunHasSwitched(const NodeClient& pool) {
   DEED_CO_ASSIGN_OR_RETURN(const std::string report, co_await ReadReportOfContent(pool));
@@ -232,6 +256,7 @@ Task<Result<Json>> RecoverBackup(const NodeClient& pool, bool keeps_backup) {
   DEED_CO_RETURN_IF_ERROR(co_await CompletePendingSwitches(destination));
   DEED_CO_ASSIGN_OR_RETURN(const std::string report, co_await ReadReportOfContent(pool));
   if (!keeps_backup) {
+    DEED_CO_RETURN_IF_ERROR(co_await AssignImportMarkers(pool));
     DEED_CO_RETURN_IF_ERROR(co_await destination.EndBackup());
   }
   co_return ParseJsonObject(report.empty() ? "{}" : report);

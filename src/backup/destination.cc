@@ -183,7 +183,15 @@ Task<Result<bool>> Destination::ClaimIfElected(const NodeClient& source,
       claim_attributes_.empty()
           ? co_await CheckUnclaimedPool(source_pool, adopts)
           : CheckClaimedSource(claim_attributes_, source_pool.id, location, adopts));
-  DEED_CO_RETURN_IF_ERROR(co_await CheckSourceMarker(source, GetSourceMarker()));
+  if (const Status status = co_await CheckSourceMarker(source, GetSourceMarker()); !status.ok()) {
+    // Later runs remove old markers, so only that of the current claim shows a diverged source.
+    DEED_CO_ASSIGN_OR_RETURN(const auto current,
+                             co_await pool_.FindPart(kBackupNamespace, kClaimName));
+    if (claim && current && claim->info.version == current->info.version) {
+      co_return status;
+    }
+    co_return false;
+  }
   claim_attributes_[kSourceAttribute] = source_pool.id;
   claim_attributes_[kUrlAttribute] = location.url;
   claim_attributes_[kEndpointAttribute] = location.endpoint;

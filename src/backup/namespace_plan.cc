@@ -70,8 +70,10 @@ Status MakeChangeError(const NamespacePlan& plan) {
 class NamespacePlanner {
  public:
   // `marker_prefixes` are those of the import markers of all namespaces that the run updates.
-  NamespacePlanner(const View& view, const std::set<std::string>& marker_prefixes)
-      : view_(view), marker_prefixes_(marker_prefixes) {}
+  // The markers with `stale_prefixes` are not copied, since they belong to other tables.
+  NamespacePlanner(const View& view, const std::set<std::string>& marker_prefixes,
+                   const std::set<std::string>& stale_prefixes)
+      : view_(view), marker_prefixes_(marker_prefixes), stale_prefixes_(stale_prefixes) {}
 
   Task<Result<NamespacePlan>> CreatePlan(const NodeClient& source, const NodeClient& destination) {
     const std::string& namespace_name = view_.namespace_name;
@@ -98,7 +100,7 @@ class NamespacePlanner {
                                                       kRecordPrefix + namespace_name, kRecordPath));
     record_entries_ = SortDigests(record_);
     const auto plan_part = [this](PartInfo info) {
-      if (IsSelected(info.name)) {
+      if (IsSelected(info.name) && !IsValidOnlyInSource(info.name)) {
         PlanSourcePart(std::move(info));
       }
       return Status();
@@ -135,6 +137,12 @@ class NamespacePlanner {
   bool IsSelected(const std::string& name) const {
     return !plan_.has_import_markers ||
            marker_prefixes_.contains(name.substr(0, name.find('/') + 1));
+  }
+
+  // The destination cannot tell which markers a transfer in the source has outdated (S104).
+  bool IsValidOnlyInSource(const std::string& name) const {
+    return plan_.has_import_markers &&
+           (IsTableMarker(name) || stale_prefixes_.contains(name.substr(0, name.find('/') + 1)));
   }
 
   void PlanSourcePart(PartInfo info) {
@@ -177,6 +185,7 @@ class NamespacePlanner {
 
   const View& view_;
   const std::set<std::string>& marker_prefixes_;
+  const std::set<std::string>& stale_prefixes_;
   NamespacePlan plan_{.namespace_name = view_.namespace_name,
                       .has_import_markers = IsMarkerNamespace(view_.namespace_name)};
   std::vector<StoredPart>& stored_parts_ = plan_.stored_parts;
@@ -184,6 +193,36 @@ class NamespacePlanner {
   std::string record_;
   std::vector<std::string_view> record_entries_;
 };
+
+// Returns the prefixes of the import markers that a rename or an exchange has followed.
+Task<Result<std::set<std::string>>> FindStaleMarkerPrefixes(const NodeClient& source,
+                                                            const std::vector<View>& views,
+                                                            size_t concurrency) {
+  std::vector<std::string> all_names;
+  std::ranges::transform(views, std::back_inserter(all_names), &View::namespace_name);
+  std::set<std::string> prefixes;
+  for (const View& view : views) {
+    if (!IsMarkerNamespace(view.namespace_name)) {
+      continue;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(
+        const auto names,
+        co_await SelectImportedNamespaces(source, all_names, view.namespace_name, view.revision));
+    const auto check_record = [&](size_t index) -> Task<Status> {
+      ImportRecord record(source, names[index]);
+      DEED_CO_RETURN_IF_ERROR(co_await record.Open());
+      DEED_CO_ASSIGN_OR_RETURN(const bool is_current,
+                               co_await record.BelongsToTable(view.revision));
+      if (!is_current) {
+        prefixes.insert(GetImportMarkerPrefix(names[index]));
+      }
+      co_return Status();
+    };
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunParallelJobs(source.runtime(), names.size(), concurrency, check_record));
+  }
+  co_return prefixes;
+}
 
 }  // namespace
 
@@ -201,9 +240,11 @@ Task<Result<std::vector<NamespacePlan>>> PlanNamespaces(const NodeClient& source
   for (const View& view : views) {
     marker_prefixes.insert(GetImportMarkerPrefix(view.namespace_name));
   }
+  DEED_CO_ASSIGN_OR_RETURN(const auto stale_prefixes,
+                           co_await FindStaleMarkerPrefixes(source, views, concurrency));
   std::vector<NamespacePlan> plans(views.size());
   const auto plan_namespace = [&](size_t index) -> Task<Status> {
-    NamespacePlanner planner(views[index], marker_prefixes);
+    NamespacePlanner planner(views[index], marker_prefixes, stale_prefixes);
     Result<NamespacePlan> plan = co_await planner.CreatePlan(source, destination);
     if (!plan.ok()) {
       co_return AddContext(plan.status(), "namespace " + QuoteText(views[index].namespace_name));

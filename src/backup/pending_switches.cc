@@ -185,7 +185,17 @@ Task<Status> CompletePendingSwitches(const Destination& destination) {
   if (names.empty()) {
     co_return Status();
   }
-  std::erase(names, kEnablingName);
+  if (std::erase(names, kEnablingName) > 0) {
+    // Version 0.4 has stored no report with its transactions, and that of the previous run is
+    // wrong.
+    DEED_CO_ASSIGN_OR_RETURN(
+        Put report,
+        co_await destination.CreateSwitchedReport(FormatJson(
+            {{"report", "unknown, since a run of version 0.4 or earlier was interrupted"}})));
+    report.overwrite = false;
+    report.ignore_existing = true;
+    DEED_CO_RETURN_IF_ERROR(co_await destination.CommitFenced({report}));
+  }
   for (const std::string& name : names) {
     DEED_CO_RETURN_IF_ERROR(co_await CommitPendingSwitch(destination, name));
   }

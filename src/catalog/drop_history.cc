@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "catalog/restore_history.h"
 #include "deed/limits.h"
 #include "runtime/hash.h"
 
@@ -61,7 +62,9 @@ bool ViolatesDropFence(const pb::DropFence& fence, uint32_t shard_number,
       return true;
     }
   }
-  return timeline.move_index() > fence_index;
+  return timeline.move_index() > fence_index ||
+         (fence.excludes_other_restores() &&
+          FindOtherRestoreIndex(timeline.restores(), fence.restored_state_digest()) > fence_index);
 }
 
 }  // namespace deed

@@ -14,8 +14,9 @@ inline constexpr int kMaxDropHistorySize = 256;
 
 // The drops of all shards that a namespace has had.
 struct ShardDrops {
-  pb::DropFence fence;                     // The positions at which they were read.
-  std::vector<pb::DropHistory> histories;  // By shard number.
+  pb::DropFence fence;                       // The positions at which they were read.
+  std::vector<pb::DropHistory> histories;    // By shard number.
+  std::vector<pb::RestoreHistory> restores;  // The same.
 };
 
 // Returns the size of a part name or a prefix, and 53 bits of its SHA-256. State that outlasts an
@@ -32,7 +33,7 @@ void MergeDropHistory(const pb::DropHistory& later, pb::DropHistory& history);
 uint64_t GetFenceIndex(const pb::DropFence& fence, uint32_t shard_number);
 
 // Returns true if the shard with `timeline` has dropped a name of `scope` since `fence`, or has
-// exchanged names with shards that may have done so.
+// exchanged names with shards that may have done so, or has had a restore that `fence` excludes.
 bool ViolatesDropFence(const pb::DropFence& fence, uint32_t shard_number,
                        const pb::Timeline& timeline, const pb::Scope& scope);
 

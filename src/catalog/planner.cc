@@ -16,6 +16,7 @@
 #include "catalog/purge_plan.h"
 #include "catalog/refusal.h"
 #include "catalog/resolved_size.h"
+#include "catalog/restore_history.h"
 #include "catalog/used_names.h"
 #include "catalog/work_budget.h"
 #include "deed/limits.h"
@@ -82,10 +83,15 @@ class Planner {
       receipt_.set_shard_number(GetShardNumber(header.namespace_name()));
     }
     *changes_.back().header.mutable_receipt() = std::move(receipt_);
+    const auto copy_digests = GetRestoredStateDigests(operation_);
     for (Change& change : changes_) {
       if (IsVisibleChange(change.header) && !change.header.has_receipt()) {
         change.header.set_operation_id(operation_.operation_id());
         change.header.set_principal(operation_.principal());
+      }
+      if (IsVisibleChange(change.header) && !change.added.empty()) {
+        const auto digest = copy_digests.find(GetNamespaceOfShard(change.header.namespace_name()));
+        change.header.set_restored_state_digest(digest == copy_digests.end() ? 0 : digest->second);
       }
     }
     return SpendOnRemovedParts() ? std::optional(std::move(changes_)) : std::nullopt;
@@ -123,6 +129,12 @@ class Planner {
                             &NamespaceView::violates_drop_fence)) {
       return Refusal{pb::Receipt::VERSION_MISMATCH,
                      "the target of the restore has had a drop, a split or a join"};
+    }
+    if (const auto target = drafts_.find(operation_.drop_fence().namespace_name());
+        target != drafts_.end() && FormatPropertiesVersion(target->second.properties()) !=
+                                       operation_.drop_fence().properties_version()) {
+      return Refusal{pb::Receipt::VERSION_MISMATCH,
+                     "the properties of the target of the restore have changed"};
     }
     if (input_.exceeds_index_limit) {
       return Refusal{pb::Receipt::INVALID_MANIFEST,

@@ -70,6 +70,7 @@ MaybeRefusal SetNextProperties(const std::string& namespace_name, pb::Properties
   next.set_recreation_count(draft.properties().recreation_count() +
                             (draft.properties().is_deleted() && !next.is_deleted() ? 1 : 0));
   next.clear_time_ms();  // The record sets it.
+  *next.mutable_former_names() = draft.properties().former_names();
   draft.SetProperties(std::move(next));
   return std::nullopt;
 }
@@ -100,6 +101,10 @@ std::optional<VersionedProperties> DecodeProperties(const pb::Properties& stored
   return decoded;
 }
 
+std::string FormatPropertiesVersion(const pb::Properties& stored) {
+  return stored.has_version() ? FormatVersion(stored.version()) : "";
+}
+
 std::string DescribeAbsentProperties(const std::string& namespace_name,
                                      const pb::Properties& stored) {
   return fmt::format("namespace {} {}", QuoteText(namespace_name),
@@ -114,6 +119,7 @@ pb::Properties SummarizeProperties(const pb::Properties& stored) {
   }
   summary.set_max_shard_count(stored.max_shard_count());
   summary.set_shard_key_delimiter(stored.shard_key_delimiter());
+  *summary.mutable_former_names() = stored.former_names();
   summary.set_is_deleted(stored.is_deleted());
   summary.set_change_count(stored.change_count());
   summary.set_base_index(stored.base_index());

@@ -17,6 +17,9 @@ pb::Properties EncodeProperties(const NamespaceProperties& properties);
 // Returns nullopt if the namespace has no properties or is deleted.
 std::optional<VersionedProperties> DecodeProperties(const pb::Properties& stored);
 
+// Returns no bytes if the namespace has never had properties. A deletion has a version.
+std::string FormatPropertiesVersion(const pb::Properties& stored);
+
 // Returns the message for a `stored` that DecodeProperties rejects.
 std::string DescribeAbsentProperties(const std::string& namespace_name,
                                      const pb::Properties& stored);

@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "catalog/drop_history.h"
+#include "catalog/restore_history.h"
 
 namespace deed {
 namespace {
@@ -79,6 +80,10 @@ void Timeline::RecordDrops(const pb::Change& change) {
     *drops.mutable_prefix_digests() = change.dropped_prefix_digests();
     MergeDropHistory(drops, *message_.mutable_drops());
   }
+  if (change.restored_state_digest() != 0) {
+    RecordRestore(change.last_index(), change.restored_state_digest(),
+                  *message_.mutable_restores());
+  }
 }
 
 void Timeline::Merge(const pb::Timeline& later) {
@@ -94,6 +99,9 @@ void Timeline::Merge(const pb::Timeline& later) {
   }
   if (later.has_drops()) {
     MergeDropHistory(later.drops(), *message_.mutable_drops());
+  }
+  if (later.has_restores()) {
+    MergeRestoreHistory(later.restores(), *message_.mutable_restores());
   }
   if (later.has_clock_record()) {
     SetClockRecord(later.clock_record());

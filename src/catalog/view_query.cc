@@ -4,6 +4,7 @@
 
 #include "catalog/internal_parts.h"
 #include "catalog/queries.h"
+#include "catalog/restore_history.h"
 #include "catalog/view_parts.h"
 
 namespace deed {
@@ -20,6 +21,7 @@ pb::Reply AnswerViewQuery(const NamespaceState& state, const pb::ViewQuery& quer
   } else if (query.reads_drop_history()) {
     index = state.last_index();
     *fields.mutable_drop_history() = state.timeline().message().drops();
+    *fields.mutable_restore_history() = ReadRestoreHistory(state);
   } else if (query.has_time_ms()) {
     index = state.timeline().FindIndex(query.time_ms());
   }

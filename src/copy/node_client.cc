@@ -220,6 +220,16 @@ Task<Result<bool>> NodeClient::ReadIsDeleted(std::string namespace_name,
   co_return properties.is_deleted();
 }
 
+Task<Result<uint64_t>> NodeClient::ReadBaseIndex(std::string namespace_name) const {
+  const auto read = [core = core_, namespace_name, timeout = timeout_] {
+    NodeComponents& node = core->components();
+    return node.sharded_reader.ReadProperties(namespace_name, node.runtime.GetTime() + timeout);
+  };
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
+                           co_await RunWithRetries([&] { return link_.Run(read); }));
+  co_return properties.base_index();
+}
+
 Task<Result<std::string>> NodeClient::ReadFileOrEmpty(std::string namespace_name, std::string name,
                                                       std::string path) const {
   DEED_CO_ASSIGN_OR_RETURN(const std::optional<Part> part,

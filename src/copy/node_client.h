@@ -80,6 +80,9 @@ class NodeClient {
   Task<Result<std::optional<VersionedProperties>>> FindProperties(std::string namespace_name) const;
   // An empty `revision` selects the current state. Any other must be that of an open view.
   Task<Result<bool>> ReadIsDeleted(std::string namespace_name, std::string revision) const;
+  // Returns a number that each rename or exchange of the namespace raises. It is 0 before the
+  // first.
+  Task<Result<uint64_t>> ReadBaseIndex(std::string namespace_name) const;
   // Returns no bytes if the name is absent.
   Task<Result<std::string>> ReadFileOrEmpty(std::string namespace_name, std::string name,
                                             std::string path) const;

@@ -210,7 +210,7 @@ void LogSession::AppendRetention(const Change& change) {
     view.set_lease_ms(retention_.GetUndoPeriod() / 1ms);
     pb::View::Drop& drop = *view.mutable_drop();
     *drop.mutable_prefixes() = change.undo->prefixes();
-    drop.set_binds_names(change.undo->binds_names());
+    drop.set_binds_no_name(!change.undo->binds_names());
     drop.set_position(change.header.last_index());
     drop.set_prior_time_ms(shard.state().timeline().GetMinCurrentTimeMs());
     drop.set_time_ms(change.header.time_ms());

@@ -79,7 +79,10 @@ class ExportRun {
     }
     const std::string view_id =
         options_.view_id.empty() ? GetString(*settings, "view") : options_.view_id;
+    DEED_CO_RETURN_IF_ERROR(VerifySettingsChecksum(*settings));
+    exported_properties_ = settings->value(kExportPropertiesField, Json());
     settings->erase(kExportPropertiesField);
+    settings->erase(kExportChecksumField);
     if (*settings != EncodeSettings(options_, view_id, GetString(*settings, kExportIdField))) {
       co_return MakeError(StatusCode::kInvalidArgument, "{} has an export with other settings: {}",
                           QuoteText(options_.output_directory), FormatCompactJson(*settings));
@@ -107,6 +110,7 @@ class ExportRun {
     if (view.properties) {
       settings[kExportPropertiesField] = EncodePropertyFields(view.properties->properties);
     }
+    AddSettingsChecksum(settings);
     co_return co_await CallTarget(&ExportTarget::CreateSettings, std::move(settings));
   }
 
@@ -126,7 +130,8 @@ class ExportRun {
   }
 
   // A finished export is the result of this command only if its view is still open, as after a
-  // kill, or if the namespace has exactly its versions. Those match no version of another pool.
+  // kill, or if the namespace has exactly its properties and versions. Those match no version of
+  // another pool.
   Task<Status> CheckFinishedExport() {
     const Status status = (co_await node_.RenewView(options_.namespace_name, view_id_)).status();
     if (status.code() != StatusCode::kExpired) {
@@ -143,7 +148,10 @@ class ExportRun {
     };
     DEED_CO_RETURN_IF_ERROR(co_await node_.VisitParts(
         options_.namespace_name, {.prefix = options_.selection.prefix}, hash_version));
-    if (exported_digest != current_hash.Finish()) {
+    DEED_CO_ASSIGN_OR_RETURN(const auto current,
+                             co_await node_.FindProperties(options_.namespace_name));
+    if (exported_digest != current_hash.Finish() ||
+        exported_properties_ != (current ? EncodePropertyFields(current->properties) : Json())) {
       co_return MakeError(StatusCode::kInvalidArgument,
                           "output directory {} must be absent, empty or an unfinished export; it "
                           "has a finished export of an earlier instant or of another pool",
@@ -255,6 +263,7 @@ class ExportRun {
   const std::shared_ptr<ExportTarget> target_;
   const ExportOptions options_;
   std::string view_id_;
+  Json exported_properties_;  // Null if the namespace had none.
   ExportIndexState index_;
   AncestorFinder plain_names_;  // The parts whose locations are their names.
   std::vector<ExportedPart> unindexed_parts_;

@@ -101,6 +101,21 @@ std::string FormatLine(Json line, const std::string& export_id) {
 
 }  // namespace
 
+void AddSettingsChecksum(Json& settings) {
+  settings.erase(kExportChecksumField);
+  const Sha256Digest digest = ComputeSha256(FormatCompactJson(settings));
+  settings[kExportChecksumField] = EncodeHex(ViewBytes(digest).substr(0, 8));
+}
+
+Status VerifySettingsChecksum(Json settings) {
+  const Json checksum = settings.value(kExportChecksumField, Json());
+  AddSettingsChecksum(settings);
+  return checksum.is_null() || checksum == settings[kExportChecksumField]
+             ? Status()
+             : MakeError(StatusCode::kCorrupt, "{} differs from its {}", kExportSettingsKey,
+                         kExportChecksumField);
+}
+
 std::string GetIndexKey(const Share& share) {
   return fmt::format("{}/parts-{}-of-{}.jsonl", kExportMetadataDirectory, share.number,
                      share.count);

@@ -11,6 +11,7 @@
 
 #include "copy/plain_part.h"
 #include "migration/selection.h"
+#include "server/json.h"
 #include "server/tar/file_sink.h"
 
 namespace deed {
@@ -23,6 +24,13 @@ inline constexpr std::string_view kExportSettingsKey = ".deed/export.json";
 inline constexpr const char* kExportIdField = "export_id";
 // The field of the settings with the properties of the namespace, if it has any.
 inline constexpr const char* kExportPropertiesField = "properties";
+
+// The field of the settings that covers the others. The exports of version 0.5 and earlier lack it.
+inline constexpr const char* kExportChecksumField = "checksum";
+
+void AddSettingsChecksum(Json& settings);
+// Fails with kCorrupt if `settings` differ from their checksum.
+Status VerifySettingsChecksum(Json settings);
 
 // Only a finished share has this file.
 std::string GetIndexKey(const Share& share);

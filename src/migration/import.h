@@ -13,7 +13,8 @@
 namespace deed {
 
 // What to do with a part that an earlier run has imported, and that the namespace no longer has.
-enum class RemovedPartPolicy { kFail, kSkip, kImport };
+// kImportOnce imports it if that run has preceded a restart, and otherwise skips it.
+enum class RemovedPartPolicy { kFail, kSkip, kImportOnce, kImport };
 
 struct ImportOptions {
   std::string namespace_name;

@@ -33,9 +33,15 @@ class DigestSink final : public FileSink {
   Sha256 hash_;
 };
 
+Status MakeDeletedError() {
+  return {StatusCode::kPreconditionFailed, "the namespace was deleted during the import"};
+}
+
 }  // namespace
 
 Task<Status> PartImporter::Start() {
+  DEED_CO_RETURN_IF_ERROR(co_await record_.Open());
+  DEED_CO_RETURN_IF_ERROR(co_await ReadProperties());
   if (options_.restarts) {
     // It covers all shares and prefixes, since their runs may find the namespace no longer empty.
     const Selection all_names{.allows_empty = true};
@@ -50,35 +56,58 @@ Task<Status> PartImporter::Start() {
                            co_await node_.FindFirstPart(options_.namespace_name, {}));
   was_namespace_empty_ = !part;
   is_record_complete_ = was_namespace_empty_ || options_.is_first_import;
-  if (!is_record_complete_) {
+  DEED_CO_ASSIGN_OR_RETURN(const bool belongs_to_table, co_await record_.BelongsToTable());
+  if (is_record_complete_ && !belongs_to_table) {
+    if (!was_namespace_empty_) {
+      DEED_CO_RETURN_IF_ERROR(co_await record_.RetireMarkersOfOtherTable());
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await record_.AssignToTable());
+  } else if (!is_record_complete_ && belongs_to_table) {
     DEED_CO_ASSIGN_OR_RETURN(const auto marker, co_await record_.FindFirstMarker());
     is_record_complete_ = marker.has_value();
   }
   co_return Status();
 }
 
-Task<Status> PartImporter::PlanProperties(NamespaceProperties properties) {
-  DEED_CO_ASSIGN_OR_RETURN(const auto stored,
-                           co_await node_.FindProperties(options_.namespace_name));
-  if (!stored) {
-    pending_properties_ = std::move(properties);
-  } else if (stored->properties.attributes != properties.attributes) {
-    has_other_attributes_ = true;
+Task<Status> PartImporter::ReadProperties() {
+  const bool had_properties = stored_properties_.has_value();
+  DEED_CO_ASSIGN_OR_RETURN(auto stored, co_await node_.FindProperties(options_.namespace_name));
+  // A transfer changes their version, so a put that requires it binds its part in this table.
+  DEED_CO_RETURN_IF_ERROR(co_await record_.CheckTable());
+  if (stored) {
+    stored_properties_ = std::move(stored);
+  } else if (had_properties) {
+    co_return MakeDeletedError();
   }
   co_return Status();
 }
 
+Status PartImporter::CheckAttributes() const {
+  if (source_properties_ && stored_properties_ && !options_.overwrites &&
+      source_properties_->attributes != stored_properties_->properties.attributes) {
+    return {StatusCode::kPreconditionFailed,
+            "the properties of the namespace have other attributes than those of the export; "
+            "--overwrite imports the part under them"};
+  }
+  return {};
+}
+
+Task<Status> PartImporter::PlanProperties(NamespaceProperties properties) {
+  source_properties_ = std::move(properties);
+  co_return Status();
+}
+
 Task<Status> PartImporter::CommitProperties() {
-  if (!pending_properties_) {
+  if (!source_properties_ || stored_properties_) {
     co_return Status();
   }
-  const SetProperties set{options_.namespace_name, *pending_properties_};
+  const SetProperties set{options_.namespace_name, *source_properties_};
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await node_.Commit({set}));
   if (outcome.kind != OutcomeKind::kCommitted && outcome.reason != Reason::kAlreadyExists) {
     co_return Status(StatusCode::kPreconditionFailed, outcome.message);
   }
-  pending_properties_.reset();
-  co_return Status();
+  DEED_CO_RETURN_IF_ERROR(co_await ReadProperties());
+  co_return stored_properties_ ? Status() : MakeDeletedError();
 }
 
 Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
@@ -91,21 +120,26 @@ Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
   if (has_marker && !stored) {
     DEED_CO_ASSIGN_OR_RETURN(stored, co_await find_part());
   }
-  DEED_CO_ASSIGN_OR_RETURN(const bool is_skipped, stored ? co_await IsUpToDate(part, *stored)
-                                                         : IsAbsentNameSkipped(has_marker));
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_skipped,
+                           stored ? co_await IsUpToDate(part, *stored)
+                                  : co_await IsAbsentNameSkipped(part.name, has_marker));
   std::vector<Mutation> mutations;
   std::unique_ptr<PartPipeline::WindowShare> window_share;
   if (!is_skipped) {
-    if (has_other_attributes_ && !options_.overwrites) {
-      co_return Status(StatusCode::kPreconditionFailed,
-                       "the properties of the namespace have other attributes than those of the "
-                       "export; --overwrite imports the part under them");
-    }
+    DEED_CO_RETURN_IF_ERROR(CheckAttributes());
     window_share = co_await pipeline_.EnterWindow(part.GetSize());
     DEED_CO_ASSIGN_OR_RETURN(Put put, co_await UploadPart(part));
     DEED_CO_RETURN_IF_ERROR(co_await CommitProperties());
+    DEED_CO_RETURN_IF_ERROR(CheckAttributes());
     put.if_version = stored ? std::optional(stored->info.version) : std::nullopt;
     mutations.emplace_back(std::move(put));
+    if (stored_properties_) {
+      mutations.emplace_back(
+          RequireProperties{options_.namespace_name, stored_properties_->version});
+    }
+  }
+  if (is_skipped && !stored) {  // Its marker may be retired, and must stay so.
+    co_return PartResult{.is_copied = false, .size = part.GetSize()};
   }
   // S104: the marker refuses the transaction if a concurrent run has imported the name meanwhile.
   if (!has_marker && is_record_complete_) {
@@ -117,28 +151,41 @@ Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
   co_return PartResult{.is_copied = !is_skipped, .size = part.GetSize()};
 }
 
-Result<bool> PartImporter::IsAbsentNameSkipped(bool has_marker) const {
-  if (options_.removed_part_policy == RemovedPartPolicy::kImport ||
-      (!has_marker && is_record_complete_)) {
-    return false;
+Task<Result<bool>> PartImporter::IsAbsentNameSkipped(const std::string& name,
+                                                     bool has_marker) const {
+  const RemovedPartPolicy policy = options_.removed_part_policy;
+  if (policy == RemovedPartPolicy::kImport) {
+    co_return false;
   }
-  if (!has_marker) {
-    return Status(StatusCode::kPreconditionFailed,
-                  "the namespace has parts but no record of an import, so a merge may have "
-                  "replaced this one; pass --first-import if no import has written to the "
-                  "namespace, or --if-removed import to import the part in any case");
+  bool is_retired = false;
+  if (!has_marker) {  // This lookup comes second, since a marker may be retired meanwhile.
+    DEED_CO_ASSIGN_OR_RETURN(is_retired, co_await record_.HasRetiredMarker(name));
+  }
+  if (!has_marker && !is_record_complete_) {
+    co_return Status(
+        StatusCode::kPreconditionFailed,
+        "the table has parts but no record of an import, as after its rename or "
+        "exchange, so a merge may have replaced this one; pass --first-import if no "
+        "import has written to the table, or --if-removed import to import the part in "
+        "any case");
+  }
+  if (!has_marker && (!is_retired || policy == RemovedPartPolicy::kImportOnce)) {
+    co_return false;
   }
   if (was_namespace_empty_) {  // Skipping would report the success of an import after a drop.
-    return Status(StatusCode::kPreconditionFailed,
-                  "the namespace was emptied after an earlier import of it; unless it has moved to "
-                  "another namespace, pass --restart or --if-removed import to import it again");
+    co_return Status(
+        StatusCode::kPreconditionFailed,
+        "the namespace was emptied after an earlier import of it; unless it has moved to "
+        "another namespace, pass --restart or --if-removed import to import it again");
   }
-  if (options_.removed_part_policy == RemovedPartPolicy::kFail) {
-    return Status(StatusCode::kPreconditionFailed,
-                  "it was removed after an earlier import; pass --if-removed skip if a merge has "
-                  "replaced it, or --if-removed import to bring it back");
+  if (policy == RemovedPartPolicy::kFail) {
+    co_return MakeError(
+        StatusCode::kPreconditionFailed,
+        "it was removed after an earlier import; pass --if-removed skip if a merge has "
+        "replaced it, or --if-removed {} to bring it back",
+        is_retired ? "import-once" : "import");
   }
-  return true;
+  co_return true;
 }
 
 Task<Result<bool>> PartImporter::IsUpToDate(const PlainPart& part, const Part& stored) const {
@@ -175,7 +222,8 @@ Task<Result<Attributes>> PartImporter::ReadPart(const PlainPart& part,
     verifier = std::make_shared<VerifyingSink>(part.files);
     consumers.push_back(CreateSinkConsumer(node_.runtime(), verifier));
   }
-  const SourceReadOptions reads{options_.pipeline.buffer_limit_bytes, options_.checks_md5};
+  const SourceReadOptions reads{options_.pipeline.buffer_limit_bytes, options_.checks_md5,
+                                /*repeats_unchecked_reads=*/!options_.verifies && !part.has_chunks};
   DEED_CO_ASSIGN_OR_RETURN(
       Attributes metadata,
       co_await ReadSourcePart(node_.runtime(), source_, part, reads, std::move(consumers)));
@@ -234,11 +282,13 @@ Task<Result<Put>> PartImporter::UploadPart(const PlainPart& part) const {
   co_return put;
 }
 
-Task<Status> PartImporter::CommitMutations(const PlainPart& part,
-                                           std::vector<Mutation> mutations) const {
+Task<Status> PartImporter::CommitMutations(const PlainPart& part, std::vector<Mutation> mutations) {
   const OperationId id = CreateOperationId(part, node_.CreateOperationId().GetTimestampMs());
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
                            co_await node_.TryCommit(std::move(mutations), id));
+  if (outcome.kind == OutcomeKind::kRefused && outcome.reason != Reason::kAlreadyExists) {
+    DEED_CO_RETURN_IF_ERROR(co_await ReadProperties());
+  }
   // The puts are conditional, so at most one try takes effect, and the next try resolves the name.
   co_return outcome.kind == OutcomeKind::kCommitted
       ? Status()

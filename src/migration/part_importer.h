@@ -35,7 +35,10 @@ class PartImporter {
 
  private:
   // Returns true if an absent name is skipped, and false if it is imported.
-  Result<bool> IsAbsentNameSkipped(bool has_marker) const;
+  Task<Result<bool>> IsAbsentNameSkipped(const std::string& name, bool has_marker) const;
+  Task<Status> ReadProperties();
+  // Fails if the parts must not be bound under the properties that were read last.
+  Status CheckAttributes() const;
   OperationId CreateOperationId(const PlainPart& part, uint64_t timestamp_ms) const;
   // Returns the attributes that the part should have.
   Task<Result<Attributes>> ReadPart(const PlainPart& part,
@@ -45,15 +48,15 @@ class PartImporter {
   // Returns true if `stored` has the content of `part`. Fails if it must not be replaced.
   Task<Result<bool>> IsUpToDate(const PlainPart& part, const Part& stored) const;
   Task<Result<Put>> UploadPart(const PlainPart& part) const;
-  Task<Status> CommitMutations(const PlainPart& part, std::vector<Mutation> mutations) const;
+  Task<Status> CommitMutations(const PlainPart& part, std::vector<Mutation> mutations);
 
   const NodeClient& node_;
   Source& source_;
   const ImportOptions& options_;
   PartPipeline& pipeline_;
-  const ImportRecord record_{node_, options_.namespace_name};
-  std::optional<NamespaceProperties> pending_properties_;
-  bool has_other_attributes_ = false;  // In the properties of the namespace.
+  ImportRecord record_{node_, options_.namespace_name};
+  std::optional<NamespaceProperties> source_properties_;
+  std::optional<VersionedProperties> stored_properties_;  // Each put requires their version.
   bool was_namespace_empty_ = false;
   // Every name that was ever imported has a marker. Otherwise this run writes no markers either,
   // since they would make a later run trust the record.

@@ -54,6 +54,9 @@ class Source {
   // Returns a piece for each range.
   virtual Task<Result<std::vector<SourcePiece>>> ReadRanges(std::vector<SourceRange> ranges) = 0;
 
+  // Returns true if the bytes pass a network, which may alter them.
+  virtual bool IsRemote() const { return false; }
+
   // Returns how far a reader should be ahead of the bytes that it consumes.
   virtual uint64_t GetReadAheadBytes() const = 0;
 };

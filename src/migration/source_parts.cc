@@ -198,11 +198,12 @@ struct ExportSettings {
   std::optional<NamespaceProperties> properties = {};
 };
 
-Result<ExportSettings> ParseExportSettings(const Cord& text) {
-  const Result<Json> settings = ParseJsonObject(std::string(text));
+Result<ExportSettings> ParseExportSettings(const std::string& text) {
+  const Result<Json> settings = ParseJsonObject(text);
   if (!settings.ok()) {
     return AddContext(settings.status(), kExportSettingsKey);
   }
+  DEED_RETURN_IF_ERROR(VerifySettingsChecksum(*settings));
   const Json share_count = settings->value("share_count", Json());
   if (!share_count.is_number_unsigned() || share_count == 0 || share_count > kMaxShareCount) {
     return MakeError(StatusCode::kCorrupt, "{} has the share_count {}", kExportSettingsKey,
@@ -220,11 +221,30 @@ Result<ExportSettings> ParseExportSettings(const Cord& text) {
   return result;
 }
 
-Task<Result<ExportSettings>> ReadExportSettings(Source& source, const ExportListing& listing) {
+PlainPart DescribeMetadataFile(const SourceEntry& entry) {
+  return {
+      .location = entry.key, .is_file = true, .files = {{entry.key, entry.size, entry.version}}};
+}
+
+// The settings of version 0.5 and earlier have no checksum, so this read is checked like a part's.
+Task<Result<ExportSettings>> ReadExportSettings(Runtime& runtime, Source& source,
+                                                const ExportListing& listing) {
   DEED_CO_ASSIGN_OR_RETURN(const SourceEntry entry, FindMetadataFile(listing, kExportSettingsKey));
-  const SourceRange range{entry.key, 0, std::min(entry.size, kMaxJsonBytes)};
-  DEED_CO_ASSIGN_OR_RETURN(const auto pieces, co_await source.ReadRanges({range}));
-  co_return ParseExportSettings(pieces.front().bytes);
+  if (entry.size > kMaxJsonBytes) {
+    co_return MakeError(StatusCode::kCorrupt, "{} exceeds {} bytes", entry.key, kMaxJsonBytes);
+  }
+  std::string text;
+  const BatchConsumer append_batch = [&](SharedFileBatch batch) -> Task<Status> {
+    for (const FilePiece& piece : batch->pieces) {
+      text += std::string(piece.bytes);
+    }
+    co_return Status();
+  };
+  const PlainPart file = DescribeMetadataFile(entry);
+  const SourceReadOptions options{kIndexBufferBytes, /*checks_md5=*/false};
+  DEED_CO_RETURN_IF_ERROR(
+      (co_await ReadSourcePart(runtime, source, file, options, {append_batch})).status());
+  co_return ParseExportSettings(text);
 }
 
 // Returns true if a name of any share has the selected prefix.
@@ -251,9 +271,9 @@ Task<Result<bool>> VisitIndex(Runtime& runtime, Source& source, const SourceEntr
     }
     co_return Status();
   };
-  const PlainPart file{
-      .location = index.key, .is_file = true, .files = {{index.key, index.size, index.version}}};
-  const SourceReadOptions options{kIndexBufferBytes, checks_md5 && export_id.empty()};
+  const PlainPart file = DescribeMetadataFile(index);
+  const SourceReadOptions options{kIndexBufferBytes, checks_md5 && export_id.empty(),
+                                  /*repeats_unchecked_reads=*/export_id.empty()};
   DEED_CO_RETURN_IF_ERROR(
       (co_await ReadSourcePart(runtime, source, file, options, {parse_batch})).status());
   DEED_CO_RETURN_IF_ERROR(parser.Finish());
@@ -266,23 +286,34 @@ Task<Status> VisitExportedParts(Runtime& runtime, Source& source, const ExportLi
                                 const Selection& selection, bool checks_md5,
                                 const PropertyVisitor& visit_properties, const PartVisitor& visit) {
   DEED_CO_ASSIGN_OR_RETURN(const ExportSettings settings,
-                           co_await ReadExportSettings(source, listing));
+                           co_await ReadExportSettings(runtime, source, listing));
   std::vector<SourceEntry> indexes;
+  std::vector<SourceEntry> other_indexes;
   for (Share share{1, settings.share_count}; share.number <= share.count; ++share.number) {
-    if (selection.share.count == share.count && selection.share.number != share.number) {
-      continue;
+    Result<SourceEntry> index = FindMetadataFile(listing, GetIndexKey(share));
+    if (selection.share.count != share.count || selection.share.number == share.number) {
+      DEED_CO_ASSIGN_OR_RETURN(indexes.emplace_back(), std::move(index));
+    } else if (index.ok()) {
+      other_indexes.push_back(*std::move(index));
     }
-    DEED_CO_ASSIGN_OR_RETURN(indexes.emplace_back(), FindMetadataFile(listing, GetIndexKey(share)));
   }
   if (settings.properties && visit_properties) {
     DEED_CO_RETURN_IF_ERROR(co_await visit_properties(*settings.properties));
   }
-  bool may_have_match = indexes.size() < settings.share_count;  // In the index of another share.
+  // The index of another share may be on another disk.
+  bool may_have_match = indexes.size() + other_indexes.size() < settings.share_count;
   for (const SourceEntry& index : indexes) {
     DEED_CO_ASSIGN_OR_RETURN(
         const bool has_match,
         co_await VisitIndex(runtime, source, index, settings.id, selection, checks_md5, visit));
     may_have_match = may_have_match || has_match;
+  }
+  for (auto index = other_indexes.begin();
+       index != other_indexes.end() && !may_have_match && !selection.allows_empty; ++index) {
+    // `selection` contains none of its names.
+    DEED_CO_ASSIGN_OR_RETURN(
+        may_have_match,
+        co_await VisitIndex(runtime, source, *index, settings.id, selection, checks_md5, visit));
   }
   co_return may_have_match
       ? Status()

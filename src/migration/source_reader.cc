@@ -70,6 +70,7 @@ class SourceReader {
         part_(part),
         buffer_bytes_(
             std::min(GetSourceBufferBytes(source, part.GetSize()), options.max_buffer_bytes)),
+        repeats_unchecked_reads_(options.repeats_unchecked_reads && source.IsRemote()),
         consumers_(std::move(consumers)) {
     if (options.checks_md5 && !part.has_chunks) {
       md5_ = std::make_shared<Md5Sink>();
@@ -114,9 +115,33 @@ class SourceReader {
     }
     pending_bytes_ += read.size_bytes;
     pending_range_count_ += read.ranges.size();
-    read.pieces = SpawnFuture(tasks_, source_.ReadRanges(read.ranges));
+    read.pieces = SpawnFuture(tasks_, ReadRanges(read.ranges));
     reads_.push_back(std::move(read));
     co_return Status();
+  }
+
+  Task<Result<std::vector<SourcePiece>>> ReadRanges(std::vector<SourceRange> ranges) {
+    DEED_CO_ASSIGN_OR_RETURN(std::vector<SourcePiece> pieces, co_await source_.ReadRanges(ranges));
+    std::vector<SourceRange> unchecked_ranges;
+    std::vector<const SourcePiece*> unchecked_pieces;
+    for (size_t index = 0; index < pieces.size() && repeats_unchecked_reads_; ++index) {
+      if (md5_ == nullptr || pieces[index].md5.empty()) {
+        unchecked_ranges.push_back(ranges[index]);
+        unchecked_pieces.push_back(&pieces[index]);
+      }
+    }
+    if (unchecked_ranges.empty()) {
+      co_return pieces;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const auto repeated, co_await source_.ReadRanges(unchecked_ranges));
+    for (size_t index = 0; index < repeated.size(); ++index) {
+      const SourcePiece& first = *unchecked_pieces[index];
+      if (first.bytes != repeated[index].bytes || first.metadata != repeated[index].metadata) {
+        co_return MakeError(StatusCode::kCorrupt, "a second read of {} gave other content",
+                            QuoteText(unchecked_ranges[index].key));
+      }
+    }
+    co_return pieces;
   }
 
   Task<Status> FinishFirstRead() {
@@ -157,6 +182,7 @@ class SourceReader {
   Source& source_;
   const PlainPart& part_;
   const uint64_t buffer_bytes_;
+  const bool repeats_unchecked_reads_;
   std::vector<BatchConsumer> consumers_;
   std::shared_ptr<Md5Sink> md5_;  // Null if no digest is checked.
   std::deque<PendingRead> reads_;

@@ -2,25 +2,45 @@
 
 #include <utility>
 
+#include "catalog/drop_history.h"
 #include "catalog/properties.h"
 #include "node/node_components.h"
 #include "node/node_core.h"
 #include "runtime/timeout.h"
 
 namespace deed {
+namespace {
 
-Task<Status> RestoreProperties(NodeCore& node, RestoreRequest request, std::string revision) {
+// Absent properties count as properties without attributes.
+uint64_t ComputeAttributesDigest(const pb::Properties& properties) {
+  pb::Properties attributes;
+  *attributes.mutable_attributes() = properties.attributes();
+  return ComputeNameDigest(attributes.SerializeAsString());
+}
+
+}  // namespace
+
+Task<Result<RestoredProperties>> PlanRestoredProperties(NodeCore& node, RestoreRequest request,
+                                                        std::string revision,
+                                                        std::optional<uint64_t> attributes_digest) {
   NodeComponents& components = node.components();
   const TimePoint deadline = components.runtime.GetTime() + ClampTimeout(request.timeout);
   if (IsInternalNamespace(request.to_namespace)) {
-    co_return Status();
+    co_return RestoredProperties();
   }
   DEED_CO_ASSIGN_OR_RETURN(
       const pb::Properties target,
       co_await components.sharded_reader.ReadProperties(request.to_namespace, deadline));
-  const std::optional<VersionedProperties> existing = DecodeProperties(target);
-  if (existing && request.keeps_existing) {
-    co_return Status();
+  RestoredProperties plan{FormatPropertiesVersion(target), ComputeAttributesDigest(target)};
+  if (attributes_digest && (*attributes_digest != plan.attributes_digest || target.is_deleted())) {
+    co_return MakeError(StatusCode::kPreconditionFailed,
+                        "the properties of namespace {} have changed during the restore; a new "
+                        "restore with keep_existing (--keep-existing) accepts that",
+                        QuoteText(request.to_namespace));
+  }
+  const bool has_properties = DecodeProperties(target).has_value();
+  if (attributes_digest || (has_properties && request.keeps_existing)) {
+    co_return plan;
   }
   const Result<pb::Properties> source =
       co_await components.revisions.FindProperties(request.namespace_name, revision, deadline);
@@ -30,28 +50,18 @@ Task<Status> RestoreProperties(NodeCore& node, RestoreRequest request, std::stri
                         source.status().message(), QuoteText(request.to_namespace));
   }
   DEED_CO_RETURN_IF_ERROR(source.status());
-  const std::optional<VersionedProperties> restored = DecodeProperties(*source);
-  if (existing && restored && existing->properties.attributes != restored->properties.attributes) {
+  if (has_properties && plan.attributes_digest != ComputeAttributesDigest(*source)) {
     co_return MakeError(StatusCode::kPreconditionFailed,
                         "the properties of namespace {} have other attributes than those of the "
                         "state; keep_existing (--keep-existing) accepts that",
                         QuoteText(request.to_namespace));
   }
-  if (existing || (!restored && !target.is_deleted())) {
-    co_return Status();
+  if (const std::optional<VersionedProperties> restored = DecodeProperties(*source);
+      !has_properties && (restored || target.is_deleted())) {
+    plan.mutation = {request.to_namespace, restored.value_or(VersionedProperties()).properties};
+    plan.attributes_digest = ComputeAttributesDigest(*source);
   }
-  const SetProperties set{request.to_namespace,
-                          restored.value_or(VersionedProperties()).properties};
-  DEED_CO_ASSIGN_OR_RETURN(
-      const Outcome outcome,
-      co_await node.Commit(
-          {.mutations = {set}, .timeout = request.timeout, .principal = request.principal}));
-  if (outcome.kind == OutcomeKind::kCommitted || outcome.reason == Reason::kAlreadyExists) {
-    co_return Status();
-  }
-  co_return Status(outcome.kind == OutcomeKind::kRefused ? StatusCode::kPreconditionFailed
-                                                         : StatusCode::kUnavailable,
-                   outcome.message);
+  co_return plan;
 }
 
 }  // namespace deed

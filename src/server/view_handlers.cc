@@ -97,6 +97,10 @@ Task<Status> HandleRestore(ApiRequest& request) {
       co_return AddContext(id.status(), "Idempotency-Key");
     }
     restore.call_id = *id;
+  } else if (restore.restarts && !restore.is_dry_run) {
+    co_return MakeError(StatusCode::kInvalidArgument,
+                        "restart needs an Idempotency-Key, since a retry of the request would "
+                        "otherwise bind merged parts again");
   } else if (Caller* caller = request.exchange.GetCaller(HalfClosePolicy::kProbe);
              caller != nullptr && !co_await caller->IsWaiting()) {
     co_return Caller::MakeDepartureError();  // S92: the restore could undo a later drop.

@@ -189,8 +189,19 @@ class Restorer {
     co_return Status();
   }
 
+  Task<Status> PlanProperties() {
+    const pb::RestoreRun& run = record_.run();
+    if (!properties_) {
+      DEED_CO_ASSIGN_OR_RETURN(
+          properties_,
+          co_await PlanRestoredProperties(
+              core_, request_, report_.revision,
+              run.has_attributes_digest() ? std::optional(run.attributes_digest()) : std::nullopt));
+    }
+    co_return Status();
+  }
+
   Task<Status> RegisterRun() {
-    DEED_CO_RETURN_IF_ERROR(co_await RestoreProperties(core_, request_, report_.revision));
     DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
                              co_await core_.Commit({.mutations = record_.CreateRegistration(),
                                                     .timeout = request_.timeout,
@@ -202,6 +213,7 @@ class Restorer {
   }
 
   Task<Status> ReloadRecord() {
+    properties_.reset();
     DEED_CO_RETURN_IF_ERROR(co_await record_.Load());
     const std::optional<RestoreReport> point = record_.FindEarlierPoint();
     has_stale_point_ = !record_.is_run_stored() && point && point->revision != report_.revision;
@@ -214,6 +226,7 @@ class Restorer {
   // S102: without `keeps_existing`, the target must have only parts of the state.
   Task<Status> SelectRun() {
     DEED_CO_RETURN_IF_ERROR(co_await record_.SelectRun(report_, start_fence_));
+    DEED_CO_RETURN_IF_ERROR(co_await successors_.CheckUndo());
     if (request_.keeps_existing || record_.run().is_finished()) {
       co_return Status();
     }
@@ -261,6 +274,7 @@ class Restorer {
         conflicts_.reset();
       }
       DEED_CO_ASSIGN_OR_RETURN(parts, co_await SelectAbsentParts(page, std::move(parts)));
+      DEED_CO_RETURN_IF_ERROR(co_await PlanProperties());
       if (!record_.is_registered()) {  // A request that has failed before this stores nothing.
         DEED_CO_RETURN_IF_ERROR(co_await RegisterRun());
         continue;
@@ -286,6 +300,7 @@ class Restorer {
     std::vector<AbsentPart> parts;
     std::vector<ExistingPart> pairs;
     std::vector<std::string> unrecorded_names;
+    bool has_restarted_part = false;
     for (size_t index = 0; index < page.size(); ++index) {
       const PartInfo& part = page[index];
       DEED_CO_ASSIGN_OR_RETURN(const PartInfo* existing, co_await target.SeekTo(part.name));
@@ -295,14 +310,17 @@ class Restorer {
         }
         continue;
       }
-      const auto& [earlier_run, is_restarted] = histories[index];
+      const auto& [earlier_run, restart] = histories[index];
       if (dropped.IsDroppedSince(
               (earlier_run == nullptr ? record_.run() : *earlier_run).start_fence(), part)) {
         co_return MakeDroppedError(part.name);
       }
       if (earlier_run == nullptr) {
         parts.push_back({part});
-        if (!is_restarted && !record_.run().restarts()) {
+        has_restarted_part = has_restarted_part || restart != nullptr;
+        // A drop ends a restart too, and may have put another table in the target (S101).
+        if (!record_.run().restarts() &&
+            (restart == nullptr || dropped.IsDroppedSince(restart->start_fence(), part))) {
           unrecorded_names.push_back(part.name);
         }
       } else if (record_.run().requires_processed_names()) {
@@ -310,7 +328,10 @@ class Restorer {
       }
     }
     DEED_CO_RETURN_IF_ERROR(co_await CheckLegacyRecords(unrecorded_names));
-    DEED_CO_RETURN_IF_ERROR(co_await successors_.CheckAbsentNames(unrecorded_names));
+    DEED_CO_RETURN_IF_ERROR(co_await successors_.CheckAbsentNames(unrecorded_names, drops_));
+    needs_proof_ = !unrecorded_names.empty();
+    // The rows of a restarted name may have returned before, and so may be in a later drop too.
+    record_.set_undoes_drop(successors_.undoes_drop() && !has_restarted_part);
     DEED_CO_RETURN_IF_ERROR(co_await CompareParts(core_, request_, pairs));
     DEED_CO_RETURN_IF_ERROR(co_await PrepareCopies(std::move(previous_parts), parts));
     co_return parts;
@@ -392,15 +413,25 @@ class Restorer {
   // refusal that a further try can avoid, it prepares that try and returns ok.
   Task<Status> CommitParts(std::span<const PartInfo> processed, bool is_last,
                            std::span<AbsentPart> parts, size_t count) {
-    Transaction transaction{.mutations = record_.CreateMutations(processed, is_last),
-                            .timeout = request_.timeout,
-                            .principal = request_.principal};
+    const RestoredProperties properties = properties_.value_or(RestoredProperties());
+    Transaction transaction{
+        .mutations = record_.CreateMutations(processed, is_last, properties.attributes_digest),
+        .timeout = request_.timeout,
+        .principal = request_.principal};
+    const size_t record_mutation_count = transaction.mutations.size();
+    if (properties.mutation) {
+      transaction.mutations.emplace_back(*properties.mutation);
+    }
     const size_t first_index = transaction.mutations.size();
     for (const AbsentPart& part : parts.first(count)) {
       transaction.mutations.push_back(copier_.CreateMutation(part));
     }
+    pb::DropFence fence = drops_.fence;
+    fence.set_properties_version(properties.version);
+    fence.set_restored_state_digest(record_.run().undoes_drop() ? 0 : record_.ComputeStateDigest());
+    fence.set_excludes_other_restores(needs_proof_);
     const Result<Outcome> outcome =
-        co_await core_.Commit(std::move(transaction), /*caller=*/nullptr, &drops_.fence);
+        co_await core_.Commit(std::move(transaction), /*caller=*/nullptr, &fence);
     if (count > 1 && (outcome.ok() ? outcome->reason == Reason::kInvalidManifest
                                    : outcome.code() == StatusCode::kTooLarge)) {
       max_part_count_ = count / 2;  // The total size of the manifests exceeds a limit.
@@ -408,23 +439,33 @@ class Restorer {
     }
     DEED_CO_RETURN_IF_ERROR(outcome.status());
     if (outcome->kind == OutcomeKind::kCommitted && outcome->evidence) {
-      record_.RecordCommit(processed, is_last, *outcome);
-      CountBoundParts(parts, std::span(outcome->parts).subspan(1));
+      const size_t record_part_count =
+          record_.RecordCommit(processed, is_last, properties.attributes_digest, *outcome);
+      CountBoundParts(
+          parts,
+          std::span(outcome->parts).subspan(record_part_count + (properties.mutation ? 1 : 0)));
+      if (properties.mutation) {
+        properties_.reset();
+      }
       max_part_count_ = std::min(2 * max_part_count_, page_size_);
       co_return Status();
     }
     if (outcome->kind == OutcomeKind::kCommitted ||
-        outcome->mutation_index.value_or(first_index) < first_index) {
+        outcome->mutation_index.value_or(first_index) < record_mutation_count) {
       DEED_CO_RETURN_IF_ERROR(co_await WaitAfterConflict());
       co_return co_await ReloadRecord();
     }
     if (!outcome->mutation_index && outcome->reason == Reason::kVersionMismatch) {
       runtime_.Count<"restore.fenced_transactions">();
       DEED_CO_RETURN_IF_ERROR(co_await WaitAfterConflict());
-      co_return co_await ReadDrops();
+      DEED_CO_RETURN_IF_ERROR(co_await ReadDrops());
+      co_return co_await ReloadRecord();
     }
     if (!outcome->mutation_index) {
       co_return Status(StatusCode::kUnavailable, outcome->message);
+    }
+    if (*outcome->mutation_index < first_index) {  // The target cannot have the properties.
+      co_return Status(StatusCode::kPreconditionFailed, outcome->message);
     }
     co_return co_await HandleRefusal(parts.subspan(*outcome->mutation_index - first_index),
                                      *outcome);
@@ -480,12 +521,14 @@ class Restorer {
   RestoreRecord record_{runtime_, core_, request_};
   LegacyRestoreRecords legacy_;
   SuccessorCheck successors_{runtime_, core_, request_, record_};
-  ShardDrops drops_;           // Of the target.
-  pb::DropFence start_fence_;  // Its positions at the start of this request.
+  std::optional<RestoredProperties> properties_;  // Unset if they must be read again.
+  ShardDrops drops_;                              // Of the target.
+  pb::DropFence start_fence_;                     // Its positions at the start of this request.
   std::optional<std::pair<Backoff, TimePoint>> conflicts_;  // Those since the last progress.
   RestoreReport report_;
   std::string last_name_ = request_.start_after;  // Of the parts that `report_` counts.
   bool is_complete_ = false;
+  bool needs_proof_ = false;  // For one of the selected parts (S175).
   bool has_stale_point_ = false;
   uint64_t bound_count_ = 0;
   size_t max_part_count_ = page_size_;

@@ -19,7 +19,6 @@ namespace deed {
 namespace {
 
 constexpr const char* kRunAttribute = "run";
-constexpr const char* kGuardPrefix = "target-";
 
 class EmptyUpload final : public StagedUpload {
  public:
@@ -35,8 +34,7 @@ class EmptyUpload final : public StagedUpload {
 
 // The pool id keeps the records of a copied namespace from applying to another pool.
 std::string GetGuardName(const std::string& pool_id, const std::string& target_namespace) {
-  return kGuardPrefix +
-         EncodeHex(ViewBytes(ComputeSha256(pool_id + target_namespace)).substr(0, 16));
+  return "target-" + EncodeHex(ViewBytes(ComputeSha256(pool_id + target_namespace)).substr(0, 16));
 }
 
 bool HaveSameRevision(const pb::RestoreRun& a, const pb::RestoreRun& b) {
@@ -56,13 +54,6 @@ bool MayOverlap(const pb::RestoreRun& run, std::string_view prefix) {
          HasPrefixWithDigest(prefix, run.prefix_digest());
 }
 
-// Returns true if `run` began after the state that `other` restores.
-bool BeganAfterState(const pb::RestoreRun& run, const pb::RestoreRun& other) {
-  return std::ranges::any_of(other.revision().shards(), [&](const auto& shard) {
-    return GetFenceIndex(run.start_fence(), shard.id()) > shard.position().index();
-  });
-}
-
 bool IsFinishedWithoutParts(const pb::RestoreRun& run) {
   return run.is_finished() && run.part_count() == 0;
 }
@@ -77,7 +68,8 @@ Result<pb::RestoreRun> ParseRun(const PartInfo& part) {
   return run;
 }
 
-pb::RestoreRun ExtendRun(pb::RestoreRun run, std::span<const PartInfo> parts, bool is_last) {
+pb::RestoreRun ExtendRun(pb::RestoreRun run, std::span<const PartInfo> parts, bool is_last,
+                         uint64_t attributes_digest) {
   DEED_CHECK(!run.is_finished() && (is_last || !parts.empty()));
   if (!parts.empty()) {
     if (run.part_count() == 0) {
@@ -87,6 +79,7 @@ pb::RestoreRun ExtendRun(pb::RestoreRun run, std::span<const PartInfo> parts, bo
     run.set_part_count(run.part_count() + parts.size());
   }
   run.set_is_finished(is_last);
+  run.set_attributes_digest(attributes_digest);
   return run;
 }
 
@@ -120,6 +113,7 @@ Task<Status> RestoreRecord::Load() {
   versions_.clear();
   runs_.clear();
   unstarted_runs_.clear();
+  undo_run_names_.clear();
   while (parts.has_more_pages()) {
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await parts.TakePage());
     for (const PartInfo& part : page) {
@@ -129,6 +123,9 @@ Task<Status> RestoreRecord::Load() {
       }
       DEED_CO_ASSIGN_OR_RETURN(const pb::RestoreRun run, ParseRun(part));
       (run.sequence() == 0 ? unstarted_runs_ : runs_).push_back({part.name, run});
+      if (run.undoes_drop()) {
+        undo_run_names_.insert(part.name);
+      }
     }
   }
   std::ranges::sort(runs_, std::ranges::greater(), [](const StoredRun& stored) {
@@ -168,7 +165,6 @@ Task<Status> RestoreRecord::SelectRun(RestoreReport point, pb::DropFence fence) 
     run_.set_requires_processed_names(requires_names);
     run_.set_other_runs_digest(other_runs_digest);
     last_name_ = request_.start_after;
-    DemoteSupersededUndos();
     co_return Status();
   }
   // A request with another key extends a copy, so that the record keeps both keys.
@@ -176,7 +172,6 @@ Task<Status> RestoreRecord::SelectRun(RestoreReport point, pb::DropFence fence) 
   run_name_ = is_run_stored_ ? continued->name : run_name_;
   const std::string call_id = std::exchange(run_, continued->run).call_id();
   run_.set_call_id(call_id);
-  DemoteSupersededUndos();
   if (!run_.is_finished()) {
     DEED_CO_ASSIGN_OR_RETURN(last_name_,
                              co_await FindName(run_, request_.prefix, run_.last_name_digest()));
@@ -206,8 +201,6 @@ Result<pb::RestoreRun> RestoreRecord::CreateRun(const RestoreReport& point,
   run.set_prefix_digest(ComputeNameDigest(request_.prefix));
   run.set_start_after_digest(ComputeNameDigest(request_.start_after));
   run.set_restarts(request_.restarts);
-  run.set_undoes_drop(relation_.undoes_drop);
-  run.set_has_transferred_source(relation_.has_transferred_source);
   *run.mutable_start_fence() = std::move(fence);
   return run;
 }
@@ -291,8 +284,8 @@ Task<Result<std::vector<RestoreRecord::NameHistory>>> RestoreRecord::FindHistori
     }
     for (size_t offset = 0; offset < (run.restarts() ? scope.size() : processed_count); ++offset) {
       if (NameHistory& history = histories[&scope[offset] - parts.data()];
-          history.run == nullptr && !history.is_restarted) {
-        history = offset < processed_count ? NameHistory{&run} : NameHistory{.is_restarted = true};
+          history.run == nullptr && history.restart == nullptr) {
+        history = offset < processed_count ? NameHistory{&run} : NameHistory{.restart = &run};
         --undecided_count;
       }
     }
@@ -383,68 +376,24 @@ Task<Result<std::optional<std::string>>> RestoreRecord::StartTargetCheck() {
   co_return std::optional(std::move(min_name));
 }
 
-// Such rows may be in a later drop too. A demoted undo can in turn supersede that drop's undo.
-void RestoreRecord::DemoteSupersededUndos() {
-  std::vector<pb::RestoreRun*> undos{&run_};
-  std::vector<const pb::RestoreRun*> other_runs;
-  for (StoredRun& stored : runs_) {
-    if (stored.run.undoes_drop()) {
-      undos.push_back(&stored.run);
-    } else if (!IsFinishedWithoutParts(stored.run)) {
-      other_runs.push_back(&stored.run);
-    }
-  }
-  for (StoredRun& stored : unstarted_runs_) {
-    undos.push_back(&stored.run);
-  }
-  while (!other_runs.empty()) {
-    const pb::RestoreRun& other = *other_runs.back();
-    other_runs.pop_back();
-    for (pb::RestoreRun* undo : undos) {
-      if (undo->undoes_drop() && !HaveSameState(other, *undo) && BeganAfterState(other, *undo)) {
-        undo->set_undoes_drop(false);
-        other_runs.push_back(undo);
-      }
-    }
-  }
+uint64_t RestoreRecord::ComputeStateDigest() const {
+  return ComputeNameDigest(fmt::format("{}:{}{}", run_.source_namespace().size(),
+                                       run_.source_namespace(),
+                                       run_.revision().SerializeAsString()));
 }
 
-// While the rows of each drop return only through its own undo, two undos share no row.
-bool RestoreRecord::IsConflicting(const pb::RestoreRun& run) const {
-  return relation_.may_have_successors && !HaveSameState(run, run_) &&
-         !IsFinishedWithoutParts(run) && !(run.undoes_drop() && run_.undoes_drop());
-}
-
-bool RestoreRecord::HasConflictingRunAfterState() const {
-  return std::ranges::any_of(runs_, [&](const StoredRun& stored) {
-    return IsConflicting(stored.run) && BeganAfterState(stored.run, run_);
+Task<Result<bool>> RestoreRecord::HasRunOfState(std::string target_namespace) const {
+  RestoreRequest request = request_;
+  request.to_namespace = std::move(target_namespace);
+  RestoreRecord other(runtime_, core_, request);
+  DEED_CO_RETURN_IF_ERROR(co_await other.Load());
+  co_return std::ranges::any_of(other.runs_, [&](const StoredRun& stored) {
+    return HaveSameState(stored.run, run_) && MayOverlap(stored.run, request_.prefix);
   });
 }
 
-Task<Result<bool>> RestoreRecord::HasConflictingRunUnderAnyName(std::string revision) {
-  DEED_CO_ASSIGN_OR_RETURN(const pb::RestoreRun own, CreateRun({std::move(revision)}, {}));
-  const std::string source_guard_name = GetGuardName(pool_id_, request_.namespace_name);
-  PartIterator parts(runtime_, core_, kRestoreNamespace,
-                     {.prefix = kGuardPrefix, .limit = kMaxListLimit, .include_attributes = true},
-                     request_.timeout);
-  while (parts.has_more_pages()) {
-    DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await parts.TakePage());
-    for (const PartInfo& part : page) {
-      DEED_CO_ASSIGN_OR_RETURN(const pb::RestoreRun run, ParseRun(part));
-      // A transfer may have put a copy of the table in its place.
-      const bool may_target_table =
-          run.has_transferred_source() || (part.name.starts_with(source_guard_name)
-                                               ? BeganAfterState(run, own)
-                                               : run.source_namespace() == own.source_namespace());
-      const bool may_share_rows = HaveSameState(run, own) ? !part.name.starts_with(guard_name_) &&
-                                                                MayOverlap(run, request_.prefix)
-                                                          : !run.undoes_drop();
-      if (run.part_count() > 0 && may_target_table && may_share_rows) {
-        co_return true;
-      }
-    }
-  }
-  co_return false;
+bool RestoreRecord::IsConflicting(const pb::RestoreRun& run) const {
+  return !HaveSameState(run, run_) && !IsFinishedWithoutParts(run);
 }
 
 uint64_t RestoreRecord::ComputeConflictingRunsDigest() const {
@@ -457,21 +406,22 @@ uint64_t RestoreRecord::ComputeConflictingRunsDigest() const {
   return ComputeNameDigest(versions);
 }
 
-std::optional<std::string> RestoreRecord::FindCheckedRevision() const {
+std::optional<pb::RestoreRun::CheckedTarget> RestoreRecord::FindCheckedTarget() const {
   const uint64_t digest = ComputeConflictingRunsDigest();
   if (checked_target_.conflicting_runs_digest() == digest) {
-    return checked_target_.revision();
+    return checked_target_;
   }
   for (const auto& [name, run] : runs_) {
     if (HaveSameState(run, run_) && run.checked_target().conflicting_runs_digest() == digest) {
-      return run.checked_target().revision();
+      return run.checked_target();
     }
   }
   return std::nullopt;
 }
 
-void RestoreRecord::RecordCheckedRevision(std::string revision) {
+void RestoreRecord::RecordCheckedTarget(std::string revision, bool was_empty) {
   checked_target_.set_revision(std::move(revision));
+  checked_target_.set_was_empty(was_empty);
   checked_target_.set_conflicting_runs_digest(ComputeConflictingRunsDigest());
 }
 
@@ -494,10 +444,10 @@ std::vector<Mutation> RestoreRecord::CreateRegistration() const {
               .attributes = {{kRunAttribute, unstarted.SerializeAsString()}}}};
 }
 
-std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> parts,
-                                                     bool is_last) const {
+std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> parts, bool is_last,
+                                                     uint64_t attributes_digest) const {
   DEED_CHECK(is_registered());
-  pb::RestoreRun extended = ExtendRun(run_, parts, is_last);
+  pb::RestoreRun extended = ExtendRun(run_, parts, is_last, attributes_digest);
   if (!checked_target_.revision().empty()) {
     *extended.mutable_checked_target() = checked_target_;
   }
@@ -508,15 +458,25 @@ std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> p
           .if_version = versions_.at(run_name_),
           .attributes = {{kRunAttribute, extended.SerializeAsString()}}},
       Require{kRestoreNamespace, guard_name_, versions_.at(guard_name_)}};
+  if (!run_.undoes_drop() && undo_run_names_.contains(run_name_)) {
+    // The undos that have loaded the record do not require this run, so it registers again.
+    mutations.back() = Put{.namespace_name = kRestoreNamespace,
+                           .name = guard_name_,
+                           .upload = std::make_shared<EmptyUpload>(),
+                           .if_version = versions_.at(guard_name_)};
+  }
   PrefixIndex index(parts);
   for (const std::vector<StoredRun>* runs : {&runs_, &unstarted_runs_}) {
     for (const auto& [name, run] : *runs) {
       // The check of the target, and the order of a restart, concern all names with the prefix.
       const bool uses_prefix = !request_.keeps_existing || run_.restarts() || run.restarts();
+      // While the rows of each drop return only through its own undo, two undos share no row.
+      const bool may_share_rows =
+          !run_.restarts() && IsConflicting(run) && !(run.undoes_drop() && run_.undoes_drop());
       if (name != run_name_ && !run.is_finished() &&
           ((uses_prefix ? MayOverlap(run, request_.prefix)
                         : !index.FindParts(run.prefix_digest()).empty()) ||
-           IsConflicting(run) || (request_.call_id && run.call_id() == run_.call_id()))) {
+           may_share_rows || (request_.call_id && run.call_id() == run_.call_id()))) {
         mutations.emplace_back(Require{kRestoreNamespace, name, versions_.at(name)});
       }
     }
@@ -524,14 +484,21 @@ std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> p
   return mutations;
 }
 
-void RestoreRecord::RecordCommit(std::span<const PartInfo> parts, bool is_last,
-                                 const Outcome& outcome) {
-  versions_[run_name_] = outcome.parts.front().version;
-  run_ = ExtendRun(std::move(run_), parts, is_last);
+size_t RestoreRecord::RecordCommit(std::span<const PartInfo> parts, bool is_last,
+                                   uint64_t attributes_digest, const Outcome& outcome) {
+  size_t part_count = 0;
+  versions_[run_name_] = outcome.parts.at(part_count++).version;
+  if (run_.undoes_drop()) {
+    undo_run_names_.insert(run_name_);
+  } else if (undo_run_names_.erase(run_name_) > 0) {
+    versions_[guard_name_] = outcome.parts.at(part_count++).version;
+  }
+  run_ = ExtendRun(std::move(run_), parts, is_last, attributes_digest);
   is_run_stored_ = true;
   if (!parts.empty()) {
     names_[run_.last_name_digest()] = last_name_ = parts.back().name;
   }
+  return part_count;
 }
 
 }  // namespace deed

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -35,21 +36,12 @@ std::string FormatSelector(const RestoreRequest& request);
 class RestoreRecord {
  public:
   struct NameHistory {
-    const pb::RestoreRun* run = nullptr;  // The latest that has processed the name, if any.
-    bool is_restarted = false;            // A restart has forgotten all runs for the name.
-  };
-
-  // What the target is to the state.
-  struct Relation {
-    bool may_have_successors = false;  // It is the state's own table, and keeps its other parts.
-    bool undoes_drop = false;          // See pb::RestoreRun.
-    bool has_transferred_source = false;
+    const pb::RestoreRun* run = nullptr;      // The latest that has processed the name, if any.
+    const pb::RestoreRun* restart = nullptr;  // Instead: it has forgotten all runs for the name.
   };
 
   // `core` and `request` must outlive the record.
   RestoreRecord(Runtime& runtime, NodeCore& core, const RestoreRequest& request);
-
-  void set_relation(Relation relation) { relation_ = relation; }
 
   // Reads the guard and the runs at one instant.
   Task<Status> Load();
@@ -77,18 +69,17 @@ class RestoreRecord {
   // the previous call, returns the least name from which the caller must check the target.
   Task<Result<std::optional<std::string>>> StartTargetCheck();
 
-  // A *conflicting* run may bind the rows of this run's parts under other names. Returns true if
-  // one has begun after the restored state.
-  bool HasConflictingRunAfterState() const;
-  // The same for the undo of a drop after a transfer, whose state has `revision`. Runs belong to
-  // the names of their targets, so this searches all records, and may find the run of another
-  // table.
-  Task<Result<bool>> HasConflictingRunUnderAnyName(std::string revision);
-  // Returns a revision at which the target had no part that the state lacks, unless a conflicting
-  // run has advanced since.
-  std::optional<std::string> FindCheckedRevision() const;
+  // Identifies the restored state in the restore history of the target (S175).
+  uint64_t ComputeStateDigest() const;
+  // Returns true if the record of another target has a run of this state that may overlap this one.
+  Task<Result<bool>> HasRunOfState(std::string target_namespace) const;
+  // Returns a check that has found no part in the target that the state lacks, unless a run of
+  // another state has advanced since.
+  std::optional<pb::RestoreRun::CheckedTarget> FindCheckedTarget() const;
   // `revision` must be later than the last Load. The next transaction stores it.
-  void RecordCheckedRevision(std::string revision);
+  void RecordCheckedTarget(std::string revision, bool was_empty);
+  // For the registration and the next transaction. Required after each SelectRun.
+  void set_undoes_drop(bool undoes_drop) { run_.set_undoes_drop(undoes_drop); }
 
   // A run must be registered, and the record loaded after that, before its first transaction.
   bool is_registered() const {
@@ -98,9 +89,11 @@ class RestoreRecord {
 
   // Returns the first mutations of the transaction that processes the next `parts`. One of them is
   // refused if the record has changed in a way that concerns it.
-  std::vector<Mutation> CreateMutations(std::span<const PartInfo> parts, bool is_last) const;
-  // `outcome` is the commit of that transaction.
-  void RecordCommit(std::span<const PartInfo> parts, bool is_last, const Outcome& outcome);
+  std::vector<Mutation> CreateMutations(std::span<const PartInfo> parts, bool is_last,
+                                        uint64_t attributes_digest) const;
+  // `outcome` is the commit of that transaction. Returns the number of its parts that are records.
+  size_t RecordCommit(std::span<const PartInfo> parts, bool is_last, uint64_t attributes_digest,
+                      const Outcome& outcome);
 
  private:
   struct StoredRun {
@@ -108,8 +101,7 @@ class RestoreRecord {
     pb::RestoreRun run;
   };
 
-  // Clears `undoes_drop` in each run whose rows another restore may have bound since their drop.
-  void DemoteSupersededUndos();
+  // Returns true if `run` may bind the rows of this run's parts under other names.
   bool IsConflicting(const pb::RestoreRun& run) const;
   uint64_t ComputeConflictingRunsDigest() const;
   Result<pb::RestoreRun> CreateRun(const RestoreReport& point, pb::DropFence fence) const;
@@ -133,7 +125,7 @@ class RestoreRecord {
   std::map<std::string, std::string> versions_;  // Of the guard and the runs, by name.
   std::vector<StoredRun> runs_;                  // Newest first.
   std::vector<StoredRun> unstarted_runs_;  // They are only registered, and have no `sequence`.
-  Relation relation_;
+  std::set<std::string> undo_run_names_;   // Of the runs that are stored with `undoes_drop`.
   pb::RestoreRun::CheckedTarget checked_target_;  // By this request.
   pb::RestoreRun run_;
   std::string run_name_;

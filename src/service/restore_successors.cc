@@ -1,9 +1,14 @@
 #include "service/restore_successors.h"
 
+#include <algorithm>
+#include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/names.h"
 #include "catalog/listing.h"
+#include "catalog/restore_history.h"
+#include "catalog/token_codec.h"
 #include "node/node_components.h"
 #include "service/part_iterator.h"
 #include "service/restore_target.h"
@@ -16,39 +21,71 @@ TimePoint SuccessorCheck::GetDeadline() const {
 
 Task<Status> SuccessorCheck::Open(std::string state_revision) {
   state_revision_ = std::move(state_revision);
-  const std::string& source = request_.namespace_name;
-  const bool is_in_place = source == request_.to_namespace;
-  RevisionFinder& revisions = core_.components().revisions;
-  // After a rename or an exchange, any target may be the table of the state.
-  DEED_CO_ASSIGN_OR_RETURN(
-      relation_.has_transferred_source,
-      co_await revisions.WasTransferred(source, state_revision_, GetDeadline()));
-  if (!request_.restarts && (is_in_place || relation_.has_transferred_source)) {
-    // Otherwise the check of the target covers all names, and so finds any successor.
-    relation_.may_have_successors = request_.keeps_existing || !request_.prefix.empty();
-    DEED_CO_ASSIGN_OR_RETURN(relation_.undoes_drop,
-                             co_await revisions.PrecedesPlainDrop(source, state_revision_,
-                                                                  request_.prefix, GetDeadline()));
+  if (!request_.restarts) {
+    DEED_CO_ASSIGN_OR_RETURN(undoes_drop_, co_await core_.components().revisions.PrecedesPlainDrop(
+                                               request_.namespace_name, state_revision_,
+                                               request_.prefix, GetDeadline()));
   }
-  if (relation_.undoes_drop && relation_.has_transferred_source) {
-    DEED_CO_ASSIGN_OR_RETURN(const bool has_run,
-                             co_await record_.HasConflictingRunUnderAnyName(state_revision_));
-    relation_.undoes_drop = !has_run;
-  }
-  record_.set_relation(relation_);
   co_return Status();
+}
+
+// The result holds until the commit. A restore of another state that follows these reads changes
+// the record, and a transfer counts as a drop of all names (S101).
+Task<Status> SuccessorCheck::CheckUndo() {
+  if (!std::exchange(undoes_drop_, false) || record_.run().restarts()) {
+    co_return Status();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
+                           co_await core_.components().sharded_reader.ReadProperties(
+                               request_.to_namespace, GetDeadline()));
+  const pb::RevisionToken& state = record_.run().revision();
+  const std::vector<pb::Properties::FormerName> names =
+      FindNamesSince(properties, request_.to_namespace, request_.namespace_name,
+                     state.shards(0).position().index());
+  for (const pb::Properties::FormerName& name : names) {
+    pb::RevisionToken arrival;
+    arrival.add_shards()->mutable_position()->set_index(name.base_index());
+    DEED_CO_ASSIGN_OR_RETURN(
+        const bool has_restore,
+        co_await HasRestoreAfter(name.namespace_name(), &name == &names.front() ? state : arrival));
+    if (has_restore) {
+      co_return Status();
+    }
+  }
+  undoes_drop_ = !names.empty();
+  co_return Status();
+}
+
+Task<Result<bool>> SuccessorCheck::HasRestoreAfter(std::string namespace_name,
+                                                   pb::RevisionToken start) {
+  DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops,
+                           co_await core_.ReadDrops(namespace_name, GetDeadline()));
+  if (HasOtherRestoreAfter(drops.restores, start, record_.ComputeStateDigest())) {
+    co_return true;
+  }
+  if (namespace_name == request_.to_namespace) {
+    co_return false;
+  }
+  co_return co_await record_.HasRunOfState(std::move(namespace_name));
 }
 
 // A part gets no successor while it is absent. So it suffices that it had none at one instant of
 // its absence, and that no restore of another state has bound its rows since.
-Task<Status> SuccessorCheck::CheckAbsentNames(std::span<const std::string> names) {
-  if (names.empty() || !relation_.may_have_successors ||
-      (relation_.undoes_drop && !record_.HasConflictingRunAfterState())) {
+Task<Status> SuccessorCheck::CheckAbsentNames(std::span<const std::string> names,
+                                              const ShardDrops& drops) {
+  if (names.empty() || undoes_drop_) {
     co_return Status();
   }
-  if (std::optional<std::string> revision = record_.FindCheckedRevision()) {
+  if (std::optional<pb::RestoreRun::CheckedTarget> target = record_.FindCheckedTarget()) {
+    DEED_CO_ASSIGN_OR_RETURN(const pb::RevisionToken revision,
+                             TokenCodec(GetPoolIdBytes(core_), request_.to_namespace)
+                                 .DecodeRevision("revision", target->revision()));
+    // A snapshot or an import has no run.
+    if (HasOtherRestoreAfter(drops.restores, revision, record_.ComputeStateDigest())) {
+      co_return co_await RequireNoOtherParts(names.front());
+    }
     DEED_CO_ASSIGN_OR_RETURN(const bool were_absent,
-                             co_await WereAbsent(names, *std::move(revision)));
+                             co_await WereAbsent(names, *std::move(target)));
     if (were_absent) {
       co_return Status();
     }
@@ -57,17 +94,17 @@ Task<Status> SuccessorCheck::CheckAbsentNames(std::span<const std::string> names
 }
 
 Task<Result<bool>> SuccessorCheck::WereAbsent(std::span<const std::string> names,
-                                              std::string revision) {
+                                              pb::RestoreRun::CheckedTarget checked) {
   DEED_CO_ASSIGN_OR_RETURN(const bool was_transferred,
                            co_await core_.components().revisions.WasTransferred(
-                               request_.to_namespace, revision, GetDeadline()));
-  if (was_transferred) {
-    co_return false;
+                               request_.to_namespace, checked.revision(), GetDeadline()));
+  if (was_transferred || checked.was_empty()) {
+    co_return !was_transferred;
   }
   PartIterator target(runtime_, core_, request_.to_namespace,
                       {.prefix = request_.prefix,
                        .start_after = GetPrecedingName(names.front()),
-                       .revision = std::move(revision)},
+                       .revision = checked.revision()},
                       request_.timeout);
   for (const std::string& name : names) {
     const Result<const PartInfo*> part = co_await target.SeekTo(name);
@@ -106,7 +143,7 @@ Task<Status> SuccessorCheck::RequireNoOtherParts(const std::string& absent_name)
         QuoteText(absent_name), QuoteText(request_.to_namespace));
   }
   DEED_CO_RETURN_IF_ERROR(status);
-  record_.RecordCheckedRevision(current.revision);
+  record_.RecordCheckedTarget(current.revision, current.parts.empty() && !current.is_truncated);
   co_return Status();
 }
 

@@ -181,6 +181,7 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
   header.set_operation_id(intent.operation_id());
   header.set_principal(intent.principal());
   header.set_share_count(intent.share_count());
+  header.set_restored_state_digest(intent.restored_state_digest());
   if (intent.has_map()) {
     pb::MoveTarget& target = *header.mutable_move_target();
     const auto numbers = GetShardNumbers(intent.map(), GetCurrentGeneration(intent.map()));

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "catalog/mutated_namespaces.h"
+#include "catalog/restore_history.h"
 #include "catalog/shard_map.h"
 #include "catalog/version.h"
 #include "deed/limits.h"
@@ -100,6 +101,8 @@ void PlanArrival(const LockedNamespace& source, const LockedNamespace& target, S
     intent.mutable_properties()->set_max_transferred_index(max_index);
     intent.mutable_properties()->set_base_index(source.has_parts ? source.base_index + index_offset
                                                                  : max_index);
+    RecordFormerName(shares.at(source.shards.front()).locked.properties(), source.name,
+                     source.max_index, *intent.mutable_properties());
     for (int index = 0; index < intent.inherited().runs_size(); ++index) {
       auto& inheritance = *intent.mutable_inherited()->mutable_runs(index)->mutable_inheritance();
       inheritance.set_index_offset(inheritance.index_offset() + index_offset);

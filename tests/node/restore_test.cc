@@ -11,6 +11,7 @@
 #include "catalog/drop_history.h"
 #include "catalog/view_parts.h"
 #include "catalog/view_query.h"
+#include "node/node_components.h"
 #include "runtime/hash.h"
 #include "service/restore_record.h"
 #include "tests/node/cluster_fixture.h"
@@ -397,6 +398,204 @@ TEST_F(RestoreTest, ACheckOfTheTargetCoversOnlyTheNamesThatWereAbsentThen) {
   const std::vector<std::string> names = ListNames(GetNode(), "t");
   EXPECT_THAT(names, testing::Contains(GetName(1000)));
   EXPECT_THAT(names, testing::Not(testing::Contains(GetName(2001))));
+}
+
+TEST_F(RestoreTest, AMergeDuringARestoreWithoutKeepExistingIsNoticed) {
+  ASSERT_TRUE(Restore(FillAndDrop(1002)).ok());
+  RestoreRequest request = OpenInPlaceRestore();
+  request.keeps_existing = false;
+  CommitMutations({Remove{"t", GetName(0)}});
+  const Result<RestoreProgress> first = Restore(request, TimePoint());
+  CommitMutations({Rename{"t", GetName(1001), "merged"}});
+  EXPECT_THAT(Restore(CreateContinuation(request, *first)), IsRefusedAsDuplicate());
+}
+
+TEST_F(RestoreTest, APartIsNotRestoredBesideItsMergeInAnotherTable) {
+  ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
+  CommitMutations({Snapshot{"t", "copy"}});
+  CommitMutations({Rename{"copy", GetName(0), "merged"}});
+  RestoreRequest request = CommitUndoable({Drop{"t"}});
+  request.to_namespace = "copy";
+  EXPECT_THAT(Restore(request), IsRefusedAsDuplicate());
+  request.restarts = true;
+  ASSERT_TRUE(Restore(request).ok());
+  EXPECT_THAT(ListNames(GetNode(), "copy"), SizeIs(3));
+}
+
+TEST_F(RestoreTest, ARestoreIntoAnEmptyTableContinuesBesideMergesAfterTheRetention) {
+  RestoreRequest request = FillAndDrop(1001);
+  request.to_namespace = "copy";
+  ASSERT_TRUE(Restore(request, TimePoint()).ok());
+  CommitMutations({Rename{"copy", GetName(0), "merged"}});
+  RunFor(30min);
+  ASSERT_TRUE(Restore(request).ok());
+  EXPECT_THAT(ListNames(GetNode(), "copy"), SizeIs(1001));
+}
+
+TEST_F(RestoreTest, ADropIsNotUndoneBesideARestoreThatBeganBeforeIt) {
+  ASSERT_TRUE(Restore(FillAndDrop(1001)).ok());
+  RestoreRequest before_merge = OpenInPlaceRestore();
+  before_merge.call_id = GetNode().core().CreateOperationId();
+  CommitMutations({Rename{"t", GetName(1000), "merged"}});
+  ASSERT_THAT(Restore(before_merge), IsRefusedAsDuplicate());
+  const RestoreRequest undo = CommitUndoable({Drop{"t", "merged"}}, "merged");
+  ASSERT_TRUE(Restore(before_merge).ok());
+  EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
+}
+
+TEST_F(RestoreTest, ADropIsNotUndoneBesideARestoreWhoseRecordIsFreed) {
+  ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
+  const RestoreRequest before_merge = OpenInPlaceRestore();
+  MergeFirstParts();
+  const RestoreRequest undo = CommitUndoable({Drop{"t"}});
+  ASSERT_TRUE(Restore(before_merge).ok());
+  CommitMutations({Drop{kRestoreNamespace, "", /*is_permanent=*/true}});
+  cluster_.CloseNode(*std::exchange(nodes_[0], nodes_[1]));
+  EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
+}
+
+TEST_F(RestoreTest, ASnapshotEndsBothProofs) {
+  ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
+  RestoreRequest request = OpenInPlaceRestore();
+  CommitMutations({Snapshot{"t", "copy"}});
+  CommitMutations({Rename{"copy", GetName(1), "merged"}});
+  const RestoreRequest undo = CommitUndoable({Drop{"t"}});
+  CommitMutations({Snapshot{"copy", "t"}});
+  EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
+
+  request.to_namespace = "other";
+  request.prefix = GetName(0);
+  ASSERT_TRUE(Restore(request).ok());
+  CommitMutations({Drop{"other"}});
+  CommitMutations({Snapshot{"copy", "other"}});
+  request.prefix = GetName(1);
+  EXPECT_THAT(Restore(request), IsRefusedAsDuplicate());
+}
+
+TEST_F(RestoreTest, ARestoreUnderAFormerNamePreventsAnUndoWithoutItsRecord) {
+  ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
+  RestoreRequest before_merge = OpenInPlaceRestore();
+  MergeFirstParts();
+  RestoreRequest undo = CommitUndoable({Drop{"t"}});
+  CommitMutations({RenameNamespace{"t", "u"}});
+  before_merge.to_namespace = "u";
+  ASSERT_TRUE(Restore(before_merge).ok());
+  CommitMutations({RenameNamespace{"u", "v"}});
+  CommitMutations({Drop{kRestoreNamespace, "", /*is_permanent=*/true}});
+  undo.to_namespace = "v";
+  EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
+}
+
+TEST_F(RestoreTest, OnlyTheTableOfADropGetsItsUndoBesideOtherParts) {
+  ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
+  CommitMutations({Snapshot{"t", "copy"}});
+  CommitMutations({Rename{"copy", GetName(0), "merged"}});
+  RestoreRequest undo = CommitUndoable({Drop{"t"}});
+  CommitMutations({CreatePut(GetNode(), "t", "new")});
+  CommitMutations({ExchangeNamespaces{"t", "copy"}});
+  EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
+  CommitMutations({SetProperties{.namespace_name = "copy", .overwrite = true}});
+  CommitMutations({RenameNamespace{"copy", "u"}});
+  undo.to_namespace = "u";
+  ASSERT_TRUE(Restore(undo).ok());
+  EXPECT_THAT(ListNames(GetNode(), "u"), ElementsAre("new", GetName(0), GetName(1)));
+}
+
+TEST_F(RestoreTest, AnInterruptedRestartDoesNotApplyToTheNextTableOfItsName) {
+  ASSERT_TRUE(Restore(FillAndDrop(1001)).ok());
+  RestoreRequest request = OpenInPlaceRestore();
+  request.to_namespace = "copy";
+  request.restarts = true;
+  ASSERT_TRUE(Restore(request, TimePoint()).ok());
+  CommitMutations({Rename{"t", GetName(1000), "merged"}});
+  CommitMutations({ExchangeNamespaces{"t", "copy"}});
+  request.restarts = false;
+  EXPECT_THAT(Restore(request), IsRefusedAsDuplicate());
+}
+
+TEST_F(RestoreTest, AnUndoAndARestoreOfAnotherStateNeverBothBindTheirRows) {
+  for (Duration delay = 0ms; delay < 200ms; delay += 5ms) {
+    CommitMutations({Drop{"t"}, CreatePut(GetNode(), "t", "source")});
+    const RestoreRequest before_merge = OpenInPlaceRestore();
+    CommitMutations({Rename{"t", "source", "merged"}});
+    const RestoreRequest undo = CommitUndoable({Drop{"t"}});
+    const auto other = SpawnFuture(nodes_[1]->tasks(), StartRestore(*nodes_[1], before_merge));
+    RunFor(delay);
+    const bool is_undone = Restore(undo).ok();
+    RunFor(10s);
+    EXPECT_NE(is_undone, other.Get().ok());
+    EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre(is_undone ? "merged" : "source"));
+  }
+}
+
+SetProperties CreateSchemaChange(const std::string& namespace_name, const std::string& schema) {
+  return {
+      .namespace_name = namespace_name, .properties = {{{"schema", schema}}}, .overwrite = true};
+}
+
+TEST_F(RestoreTest, AChangeOfTheAttributesEndsARestore) {
+  for (const std::string target : {"prepared", "absent"}) {
+    if (target == "prepared") {
+      CommitMutations({SetProperties{.namespace_name = target}});
+    }
+    RestoreRequest request = FillAndDrop(5000);
+    request.to_namespace = target;
+    request.keeps_existing = false;
+    const auto restore = SpawnFuture(GetNode().tasks(), StartRestore(GetNode(), request));
+    while (!restore.IsReady() && ListNames(GetNode(), target).empty()) {
+      RunFor(1ms);
+    }
+    CommitMutations({CreateSchemaChange(target, "new"), Drop{"template"}});
+    const size_t part_count = ListNames(GetNode(), target).size();
+    RunFor(10s);
+    EXPECT_THAT(restore.Get().status().message(), HasSubstr("--keep-existing"));
+    EXPECT_THAT(ListNames(GetNode(), target), SizeIs(part_count));
+  }
+}
+
+TEST_F(RestoreTest, AChangeOfMaxShardsDoesNotEndARestore) {
+  CommitMutations({CreateSchemaChange("t", "old")});
+  RestoreRequest request = FillAndDrop(1001);
+  request.keeps_existing = false;
+  const Result<RestoreProgress> first = Restore(request, TimePoint());
+  SetProperties change = CreateSchemaChange("t", "old");
+  change.properties.max_shard_count = 1;
+  CommitMutations({change});
+  ASSERT_TRUE(Restore(CreateContinuation(request, *first)).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(1001));
+}
+
+TEST_F(RestoreTest, AStateWithoutPropertiesGetsNoNewerSchema) {
+  RestoreRequest request = FillAndDrop(1);
+  request.keeps_existing = false;
+  CommitMutations({CreateSchemaChange("t", "new")});
+  EXPECT_THAT(Restore(request).status().message(), HasSubstr("other attributes"));
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(0));
+}
+
+TEST_F(RestoreTest, ConcurrentRestoresNeverMixPartsAndProperties) {
+  std::vector<RestoreRequest> requests;
+  for (const std::string name : {"first", "second", "none"}) {
+    CommitMutations({CreatePut(GetNode(), name, name)});
+    if (name != "none") {
+      CommitMutations({CreateSchemaChange(name, name)});
+    }
+    requests.push_back({.namespace_name = name, .before = CommitMutations({Drop{name}})});
+  }
+  for (size_t round = 0; round < 30; ++round) {
+    const std::string target = fmt::format("target{}", round);
+    for (size_t index = 0; index < requests.size(); ++index) {
+      RestoreRequest& request = requests[(index + round) % requests.size()];
+      request.to_namespace = target;
+      std::ignore = SpawnFuture(nodes_[index]->tasks(), StartRestore(*nodes_[index], request));
+      RunFor(round / requests.size() * 2ms);
+    }
+    RunFor(10s);
+    const pb::Properties properties = *GetNode().Run(
+        GetNode().core().components().sharded_reader.ReadProperties(target, kNoDeadline));
+    EXPECT_THAT(ListNames(GetNode(), target),
+                ElementsAre(properties.has_version() ? properties.attributes(0).value() : "none"));
+  }
 }
 
 TEST_F(RestoreTest, StateOlderThanTheFeedIsNotRestoredBesideNewerParts) {
@@ -809,6 +1008,35 @@ TEST_F(SplitRestoreTest, OnlyADropThatBoundNoNameIsUndoneBesideNewParts) {
       CommitUndoable({Drop{"t", "p"}, CreatePut(GetNode(), "t", "merged")}, "p");
   RunFor(30min);
   EXPECT_THAT(Restore(undo_of_merge), IsRefusedAsDuplicate());
+}
+
+TEST_F(SplitRestoreTest, ARestoreInAnyGenerationPreventsTheUndoOfAnEarlierDrop) {
+  for (const bool is_split : {false, true}) {
+    CommitMutations({Drop{"t"}, CreatePut(GetNode(), "t", "p0")});
+    RestoreRequest before_merge = OpenInPlaceRestore();
+    before_merge.restarts = true;
+    CommitMutations({Rename{"t", "p0", "merged"}});
+    const RestoreRequest undo = CommitUndoable({Drop{"t", "merged"}}, "merged");
+    if (!is_split) {
+      Split();
+    }
+    ASSERT_TRUE(Restore(before_merge).ok());
+    CommitMutations({Drop{kRestoreNamespace, "", /*is_permanent=*/true}});
+    EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
+  }
+  EXPECT_TRUE(Restore(CommitUndoable({Drop{"t", "p0"}}, "p0")).ok());
+}
+
+TEST_F(SplitRestoreTest, ARevisionIsThatOfADropOnlyInAllShards) {
+  Split();
+  for (int index = 0; index < 8; ++index) {  // Some of the merges leave the first shard as it is.
+    CommitMutations({CreatePut(GetNode(), "t", GetName(index))});
+    RestoreRequest request = OpenInPlaceRestore();
+    request.prefix = GetName(index);
+    CommitMutations({Rename{"t", GetName(index), fmt::format("merged{}", index)}});
+    CommitMutations({Drop{"t", "p"}});
+    EXPECT_THAT(Restore(request), IsRefusedAsDuplicate());
+  }
 }
 
 TEST_F(SplitRestoreTest, ConcurrentRequestsBesideAWriterShareOneRevision) {

@@ -1,6 +1,7 @@
 // Transactions with two phases must have the effects of a single record, on virtual time.
 #include "format/keys.h"
 #include "format/shard_name.h"
+#include "pool/shard_id.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """MIG1, MIG6: an import can be repeated, and then brings back no merged part. Here a table with two
 sources is dropped and imported again. The second source is imported with --restart if that works,
-and otherwise with `--if-removed import`, as docs/migration.md says. That command is repeated after
+and otherwise with the `--if-removed` that docs/migration.md names. That command is repeated after
 a merge, as after a kill.
 
 With --control, the table has only that source.
@@ -23,7 +23,7 @@ def main():
         deployment.run_json("drop", "t")
         for directory in other_directories:
             deployment.run_json("import", "t", directory, "--restart")
-        for options in (["--restart"], ["--if-removed", "import"]):
+        for options in (["--restart"], ["--if-removed", "import-once"], ["--if-removed", "import"]):
             command = ("import", "t", source_directory, *options)
             if deployment.run_command(*command).returncode == 0:
                 break

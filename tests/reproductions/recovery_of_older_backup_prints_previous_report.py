@@ -22,5 +22,6 @@ with OperatorDeployment("s3") as deployment:
     deployment.start_node("upgrader", "--no-gc", prefix="backup")
     report = deployment.run_json("recover", prefix="backup")
     part_count = sum(len(deployment.list_manifest_ids(name, "backup")) for name in "ab")
-summary = f"the report states {report['parts']} parts, and the pool has {part_count}"
-report_findings([summary] * (report["parts"] != part_count), summary)
+summary = f"the report is {report}, and the pool has {part_count} parts"
+is_unknown = not IS_CONTROL and list(report) == ["report"] and "unknown" in report["report"]
+report_findings([summary] * (not is_unknown and report["parts"] != part_count), summary)

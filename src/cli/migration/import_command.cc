@@ -97,6 +97,7 @@ void AddImportCommand(Program& program) {
   const std::map<std::string, RemovedPartPolicy> policies = {
       {"fail", RemovedPartPolicy::kFail},
       {"skip", RemovedPartPolicy::kSkip},
+      {"import-once", RemovedPartPolicy::kImportOnce},
       {"import", RemovedPartPolicy::kImport}};
   command
       .add_option_function<std::string>(

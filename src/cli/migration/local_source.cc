@@ -20,8 +20,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A further write may leave the times of a file as they are: within their resolution, and through a
+// shared mapping until the kernel has written the page back, by default after at most 35 s.
+constexpr uint64_t kRecentChangeMs = 60'000;
+
 std::string FormatTime(const timespec& time) {
   return fmt::format("{}.{:09}", time.tv_sec, time.tv_nsec);
+}
+
+// The result for a recent change equals that of no other listing, so a later run reads the file.
+std::string FormatChangeTime(const timespec& time, uint64_t listing_time_ms) {
+  const bool is_recent =
+      static_cast<uint64_t>(time.tv_sec) * 1000 + kRecentChangeMs > listing_time_ms;
+  return FormatTime(time) + (is_recent ? fmt::format(" at {}", listing_time_ms) : "");
 }
 
 // The name of a directory ends with a slash, so that the order is that of the keys.
@@ -70,8 +81,8 @@ Result<std::vector<SourcePiece>> ReadPieces(const fs::path& root,
 // Lists the files of a directory tree whose keys have a prefix, in byte order.
 class TreeWalker {
  public:
-  TreeWalker(fs::path root, std::string prefix)
-      : root_(std::move(root)), prefix_(std::move(prefix)) {}
+  TreeWalker(fs::path root, std::string prefix, uint64_t start_time_ms)
+      : root_(std::move(root)), prefix_(std::move(prefix)), start_time_ms_(start_time_ms) {}
 
   bool IsDone() const { return remaining_keys_.empty(); }
 
@@ -116,11 +127,12 @@ class TreeWalker {
     return {.key = key,
             .size = static_cast<uint64_t>(status.st_size),
             .version = FormatTime(status.st_mtim),
-            .change_time = FormatTime(status.st_ctim)};
+            .change_time = FormatChangeTime(status.st_ctim, start_time_ms_)};
   }
 
   const fs::path root_;
   const std::string prefix_;
+  const uint64_t start_time_ms_;
   // In descending order. The empty key is the root, and that of a directory ends with a slash.
   std::vector<std::string> remaining_keys_ = {""};
 };
@@ -131,7 +143,8 @@ class LocalSource final : public Source {
   LocalSource(Runtime& runtime, fs::path root) : runtime_(runtime), root_(std::move(root)) {}
 
   Task<Status> ListFiles(std::string prefix, PageVisitor visit) override {
-    const auto walker = std::make_shared<TreeWalker>(root_, std::move(prefix));
+    const auto walker =
+        std::make_shared<TreeWalker>(root_, std::move(prefix), runtime_.GetWallTimeMs());
     while (!walker->IsDone()) {
       DEED_CO_ASSIGN_OR_RETURN(
           std::vector<SourceEntry> page,

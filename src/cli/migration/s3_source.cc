@@ -160,6 +160,7 @@ class S3Source final : public Source {
     co_return pieces;
   }
 
+  bool IsRemote() const override { return true; }
   uint64_t GetReadAheadBytes() const override { return kReadAheadBytes; }
 
  private:

@@ -120,6 +120,7 @@ Task<Result<ShardDrops>> RevisionFinder::ReadDrops(std::string namespace_name, T
   for (const pb::ShardReply& reply : history.replies) {
     drops.fence.add_indexes(reply.position().index());
     drops.histories.push_back(reply.drop_history());
+    drops.restores.push_back(reply.restore_history());
   }
   co_return drops;
 }
@@ -194,7 +195,7 @@ Task<Result<bool>> RevisionFinder::PrecedesPlainDrop(std::string namespace_name,
   DEED_CO_ASSIGN_OR_RETURN(const History history,
                            co_await QueryShards(namespace_name, query, deadline));
   const auto is_plain_drop = [&](const pb::View& view) {
-    return view.has_drop() && !view.drop().binds_names() && CoversPrefix(view, prefix);
+    return view.drop().binds_no_name() && CoversPrefix(view, prefix);
   };
   co_return std::ranges::any_of(history.views, [&](const std::vector<pb::View>& shard_views) {
     return std::ranges::all_of(shard_views, is_plain_drop) &&

@@ -328,6 +328,7 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
     }
     // The worker of a large record has the blocks.
     if (!receipt && session.CanAppend(home.id())) {
+      preparation.input.prior_index.reset();  // The next try may follow a split.
       execution.need = Preparation::Need::kBlocks;
       return std::nullopt;
     }

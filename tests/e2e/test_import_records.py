@@ -1,0 +1,161 @@
+"""An import binds a part only in the table, and under the schema, that it has checked."""
+
+import json
+import mmap
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from backups import Backup, list_manifest_ids
+from harness import format_path, read_directory, write_directory
+from migration import SourceStore, publish_parts, run_json
+
+
+def create_source(directory, *names):
+    return write_directory(directory, {f"{name}/f": b"1" for name in names})
+
+
+def merge_parts(node, namespace, *names):
+    merge = {"type": "concatenate", "namespace": namespace, "to_name": "merged"}
+    node.commit(merge | {"sources": [{"name": name} for name in names]}).expect(200)
+
+
+def set_schema(node, namespace, schema):
+    change = {"type": "set_properties", "namespace": namespace, "overwrite": True}
+    node.commit(change | {"attributes": {"schema": schema}}).expect(200)
+
+
+def export_table(cluster, namespace, directory, schema):
+    set_schema(cluster.nodes[0], namespace, schema)
+    publish_parts(cluster.nodes[0], namespace, {schema: {"f": b"1"}})
+    run_json(cluster, "export", namespace, directory)
+    return directory
+
+
+def exchange_with_merged_import(cluster, namespace, tmp_path):
+    """Returns the source whose merged parts `namespace` has, beside the markers of another."""
+    run_json(cluster, "import", namespace, create_source(tmp_path / "old", "o"))
+    source = create_source(tmp_path / "new", "p1", "p2")
+    run_json(cluster, "import", f"{namespace}.new", source)
+    run_json(cluster, "exchange-namespaces", namespace, f"{namespace}.new")
+    merge_parts(cluster.nodes[0], namespace, "p1", "p2")
+    return source
+
+
+def test_markers_of_an_exchanged_table_prove_nothing(cluster, namespace, tmp_path):
+    node, source = cluster.nodes[0], exchange_with_merged_import(cluster, namespace, tmp_path)
+    assert b"--first-import" in cluster.run_deed("import", namespace, source, exit_code=1).stderr
+    assert node.list_names(namespace) == ["merged"]
+    run_json(cluster, "import", namespace, create_source(tmp_path / "q", "q"), "--first-import")
+    run_json(cluster, "import", namespace, create_source(tmp_path / "r", "r"))
+    assert node.list_names(namespace) == ["merged", "q", "r"]
+
+
+def test_recovered_backup_trusts_only_the_markers_of_its_tables(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory")
+    backup = Backup(start_cluster(1, "--in-memory"), tmp_path / "node.log")
+    source = exchange_with_merged_import(cluster, "t", tmp_path)
+    run_json(cluster, "import", "t.new", create_source(tmp_path / "q", "q"), "--first-import")
+    run_json(cluster, *backup.command)
+    # An update may use a transfer too.
+    backup.run_deed("rename-namespace", "t.new", "assembly")
+    backup.run_deed("rename-namespace", "assembly", "t.new")
+    backup.run_deed("recover")
+    assert b"--first-import" in backup.run_deed("import", "t", source, exit_code=1).stderr
+    run_json(backup, "import", "t.new", create_source(tmp_path / "r", "r"))
+    assert list(list_manifest_ids(backup, "t")) == ["merged"]
+    assert list(list_manifest_ids(backup, "t.new")) == ["o", "q", "r"]
+
+
+def test_further_source_is_imported_once_after_a_drop(cluster, namespace, tmp_path):
+    node = cluster.nodes[0]
+    first = create_source(tmp_path / "first", "a")
+    second = create_source(tmp_path / "second", "p1", "p2", "p3")
+    for source in (first, second):
+        run_json(cluster, "import", namespace, source)
+    cluster.run_deed("drop", namespace)
+    run_json(cluster, "import", namespace, first, "--restart")
+    assert b"import-once" in cluster.run_deed("import", namespace, second, exit_code=1).stderr
+    arguments = ("import", namespace, second, "--if-removed", "import-once")
+    run_json(cluster, *arguments, "--prefix", "p1")
+    run_json(cluster, *arguments, "--prefix", "p2")
+    merge_parts(node, namespace, "p1", "p2")
+    run_json(cluster, *arguments)
+    assert node.list_names(namespace) == ["a", "merged", "p3"]
+
+
+def test_concurrent_imports_do_not_mix_schemas(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory", "--latency", "s3")
+    schemas = ("first", "second")
+    exports = [export_table(cluster, name, tmp_path / name, name) for name in schemas]
+    with ThreadPoolExecutor(2) as executor:
+        results = list(
+            executor.map(
+                lambda path: cluster.run_deed("import", "t", path, exit_code=None), exports
+            )
+        )
+    assert sorted(result.returncode for result in results) == [0, 1]
+    properties = cluster.nodes[0].request("GET", format_path("t", "properties")).json
+    assert cluster.nodes[0].list_names("t") == [properties["attributes"]["schema"]]
+
+
+def test_import_rejects_altered_properties(cluster, namespace, tmp_path):
+    export = export_table(cluster, namespace, tmp_path / "export", "old")
+    path = export / ".deed/export.json"
+    settings = json.loads(path.read_text().replace('"old"', '"odd"'))
+    path.write_text(json.dumps(settings))
+    arguments = ("import", f"{namespace}.copy", export)
+    assert b"differs from its checksum" in cluster.run_deed(*arguments, exit_code=1).stderr
+    del settings["checksum"]
+    path.write_text(json.dumps(settings))
+    run_json(cluster, *arguments)
+
+
+@pytest.mark.parametrize("key", ["p/f", ".deed/export.json"])
+def test_object_without_a_digest_is_read_twice(start_cluster, cluster, namespace, tmp_path, key):
+    source = SourceStore(start_cluster(1, "--in-memory"))
+    if key == "p/f":
+        source.put_object(key, os.urandom(100_000))
+    else:  # The settings of version 0.5 have no checksum.
+        files = read_directory(export_table(cluster, namespace, tmp_path / "x", "s" * 200))
+        settings = json.loads(files[key])
+        del settings["checksum"]
+        settings["properties"]["attributes"]["padding"] = "p" * 100_000
+        source.put_objects(files | {key: json.dumps(settings).encode()})
+    source.cluster.set_faults(corrupt_read=1, methods=["GET"], key_prefix=f"source/{key}")
+    arguments = ("import", f"{namespace}.copy", *source.arguments, "--skip-md5")
+    assert b"second read" in cluster.run_deed(*arguments, env=source.env, exit_code=1).stderr
+    assert cluster.nodes[0].list_names(f"{namespace}.copy") == []
+
+
+def test_change_through_a_mapping_is_imported(cluster, namespace, tmp_path):
+    source = write_directory(tmp_path / "source", {"p/f": b"0"})
+    with (source / "p/f").open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        for content in (b"1", b"2"):
+            mapping[:] = content
+            run_json(cluster, "import", namespace, source, "--overwrite")
+            assert cluster.nodes[0].read_part(namespace, "p") == {"f": content}
+
+
+def test_export_with_earlier_properties_is_no_success(cluster, namespace, tmp_path):
+    export = export_table(cluster, namespace, tmp_path / "export", "old")
+    run_json(cluster, "export", namespace, export)
+    set_schema(cluster.nodes[0], namespace, "new")
+    result = cluster.run_deed("export", namespace, export, exit_code=2)
+    assert b"an earlier instant" in result.stderr
+    shutil.rmtree(export)
+    run_json(cluster, "export", namespace, export)
+
+
+def test_share_rejects_a_prefix_that_no_index_has(cluster, namespace, tmp_path):
+    publish_parts(cluster.nodes[0], namespace, {"p": {"f": b"1"}})
+    view_id = run_json(cluster, "view", "open", namespace)["view_id"]
+    shares = [("--share", f"{number}/2") for number in (1, 2)]
+    for share in shares:
+        run_json(cluster, "export", namespace, tmp_path / "export", "--view", view_id, *share)
+    for share in shares:
+        arguments = ("import", f"{namespace}.copy", tmp_path / "export", *share, "--prefix")
+        assert b"--allow-empty" in cluster.run_deed(*arguments, "q", exit_code=2).stderr
+        run_json(cluster, *arguments, "p")
+    assert cluster.nodes[0].list_names(f"{namespace}.copy") == ["p"]
