@@ -12,6 +12,7 @@ constexpr Duration kFailedStartDowntime = 200ms;
 // Writes are rarer than reads, and more depends on the moments around them.
 constexpr double kWriteFaultFactor = 4;
 constexpr double kMachinePauseProbability = 0.5;
+constexpr Duration kMinMachinePauseDuration = 300ms;
 constexpr Duration kClockLagDuration = 3s;
 
 }  // namespace
@@ -64,7 +65,9 @@ void Host::Close(Duration downtime) {
 
 void Host::Pause(Duration duration) {
   if (node_ != nullptr && !node_->runtime().is_paused()) {
-    const bool stops_clock = context_.random.DrawBool(kMachinePauseProbability);
+    const bool stops_clock = context_.random.DrawBool(kMachinePauseProbability) &&
+                             duration >= kMinMachinePauseDuration &&
+                             context_.GetTime() + duration + kClockLagDuration < end_time_;
     context_.reporter.Trace("{} pauses for {} ms{}", address_, duration / 1ms,
                             stops_clock ? ", with its monotonic clock" : "");
     node_->runtime().Count<"sim.machine_pauses">(stops_clock ? 1 : 0);
@@ -88,10 +91,15 @@ Task<> Host::ResumeLater(uint64_t process_number, TimePoint time) {
     context_.reporter.Trace("{} resumes", address_);
     node_->runtime().Resume();
   }
-  // The clients and the checks of liveness state their deadlines by the scheduler's clock.
-  co_await SleepUntil(std::min(time + kClockLagDuration, end_time_));
-  if (process_number == process_number_ && !is_ending_) {
-    node_->runtime().RemoveClockLag();
+  if (process_number != process_number_ || is_ending_ ||
+      node_->runtime().GetTime() == node_->runtime().GetSchedulerTime()) {
+    co_return;
+  }
+  // The clients state their deadlines by the scheduler's clock, so the lag must end. Only a restart
+  // can end it: a clock that catches up would run faster than any real one.
+  co_await SleepUntil(time + kClockLagDuration);
+  if (process_number == process_number_ && context_.GetTime() < end_time_) {
+    Crash(Duration::zero());
   }
 }
 

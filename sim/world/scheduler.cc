@@ -112,12 +112,6 @@ void SimRuntime::Resume() {
   }
 }
 
-void SimRuntime::RemoveClockLag() {
-  if (std::exchange(clock_lag_, {}) > Duration::zero()) {
-    RequestWakeup(TimePoint::min());
-  }
-}
-
 void SimRuntime::RequestWakeup(TimePoint time) {
   wakeup_.unlink();
   wakeup_.time = std::max(time, GetTime()) + clock_lag_ +

@@ -107,8 +107,6 @@ class SimRuntime final : public Runtime {
   // The same, but its monotonic clock stops too, as in a paused virtual machine.
   void PauseMachine();
   void Resume();
-  // Advances the monotonic clock to the scheduler's. To the process, that is an ordinary pause.
-  void RemoveClockLag();
   bool is_paused() const { return is_paused_; }
 
   // Moves this process's wall clock, forwards or backwards.
