@@ -165,7 +165,7 @@ Each of these tests of `TransferTest` fails without its fix.
 | 158 | ea5b6f22 | `AnErasureWithoutAnOverrideKeepsTheRevisionsBeforeARename` |
 | 1951 | 8c574c29 | `AnErasureThatMissesTheSourceKeepsThePartsOfItsView`. The simulator has not been run with its mutant, `erasure_ends_inherited_view`. |
 
-`write_history_omits_operations` and `fence_of_other_term_is_accepted` have unit tests, since each needs a delayed copy whose fence was current when it was sent. The simulator has not been searched for them.
+`leader_ignores_caller_fence` survived 40 seeds of the gateway's simulation, and has a unit test. `write_history_omits_operations` and `fence_of_other_term_is_accepted` have unit tests, since each needs a delayed copy whose fence was current when it was sent. The simulator has not been searched for them.
 
 ## Fifth run: all mutants
 

@@ -94,6 +94,6 @@ def test_abandoned_mutation_gets_no_response(start_cluster):
         with contextlib.suppress(ConnectionResetError):
             while piece := connection.recv(1000):
                 received += piece
-        # The node may have tested whether the client still reads.
-        assert received in (b"", b"HTTP/1.1 ")
+        # The node may have tested whether the client still reads, with one byte each time.
+        assert b"HTTP/1.1 ".startswith(received)
     cluster.set_faults()
