@@ -64,34 +64,28 @@ Task<Result<std::vector<RepairLoss>>> FindRunLosses(FsckContext& context, pb::Ru
   co_return losses;
 }
 
-// Former runs serve only earlier revisions, which expire with them (S117).
-Task<Status> SalvageRunsOfControlParts(FsckContext& context, Salvage& salvage) {
-  DecodedPiece expiry;
-  for (const PartPointer& part : std::views::values(salvage.replica.state().parts())) {
-    if (pb::Intent intent; part->name().starts_with(kIntentPrefix)) {
-      ParseControlPart(*part, intent);
-      DEED_CO_ASSIGN_OR_RETURN(std::vector<RepairLoss> losses,
-                               co_await FindRunLosses(context, intent.inherited()));
-      AddRunLosses(std::move(losses), salvage);
-    } else if (pb::FormerRuns former; part->name().starts_with(kFormerRunsPrefix)) {
-      ParseControlPart(*part, former);
-      DEED_CO_ASSIGN_OR_RETURN(std::vector<RepairLoss> losses,
-                               co_await FindRunLosses(context, former.run_set()));
-      if (!losses.empty()) {
-        losses.resize(1);
-        losses[0].message = "the revisions and the views before a split, a join or a transfer";
-        expiry.parts.push_back(CreateControlPart(part->name(), pb::FormerRuns()));
-      }
-      AddRunLosses(std::move(losses), salvage);
-    } else if (!IsControlName(part->name())) {
-      break;
+Task<Status> AddLossesOfControlParts(FsckContext& context, Salvage& salvage) {
+  for (const PartPointer& part : ListSalvagedParts(salvage, kIntentPrefix)) {
+    pb::Intent intent;
+    ParseControlPart(*part, intent);
+    DEED_CO_ASSIGN_OR_RETURN(std::vector<RepairLoss> losses,
+                             co_await FindRunLosses(context, intent.inherited()));
+    AddRunLosses(std::move(losses), salvage);
+  }
+  for (const PartPointer& part : ListSalvagedParts(salvage, kFormerRunsPrefix)) {
+    pb::FormerRuns former;
+    ParseControlPart(*part, former);
+    DEED_CO_ASSIGN_OR_RETURN(std::vector<RepairLoss> losses,
+                             co_await FindRunLosses(context, former.run_set()));
+    for (RepairLoss& loss : losses) {
+      loss.message = "the revisions and the views before a split, a join or a transfer" +
+                     (former.run_set().drop_list().drops().empty()
+                          ? ""
+                          : ", and for the undo of a drop " + loss.message);
     }
+    AddRunLosses(std::move(losses), salvage);
   }
-  if (expiry.parts.empty()) {
-    co_return Status();
-  }
-  salvage.replica.TolerateLostChanges();
-  co_return salvage.replica.ApplyPiece(std::move(expiry));
+  co_return Status();
 }
 
 Task<Status> ReplaceRunsAfterLoss(FsckContext& context, Salvage& salvage) {
@@ -119,25 +113,31 @@ Task<Status> ReplaceRunsAfterLoss(FsckContext& context, Salvage& salvage) {
                                    : salvage.replica.ReplaceRuns(std::move(salvaged.stored_parts));
 }
 
-// The purge of a detached drop leaves no shadows. It has passed the parts of a lost record, which
-// had their retained copies too.
-Task<Status> RetainPurgedFormerParts(FsckContext& context, Salvage& salvage) {
+// Ends the former runs that have a loss, and with them the earlier revisions (S117). It retains the
+// dropped parts that no purge will reach: those of such runs, and those that a detached purge has
+// passed, since a lost record may have had their retained copies.
+Task<Status> SalvageFormerRuns(FsckContext& context, Salvage& salvage) {
   for (const PartPointer& control_part : ListSalvagedParts(salvage, kFormerRunsPrefix)) {
     pb::FormerRuns former;
     ParseControlPart(*control_part, former);
-    if (former.run_set().drop_list().drops().empty()) {
-      continue;
-    }
     const PartTable former_table = LoadRunSet(former.run_set());
-    DEED_CO_ASSIGN_OR_RETURN(SalvagedTable salvaged,
-                             co_await SalvageStoredParts(context, former_table));
-    const PartTable& table = salvage.replica.state().part_table();
-    std::erase_if(salvaged.stored_parts, [&](const PartPointer& part) {
-      const pb::DropList::Drop* drop = table.FindDrop(*part);
-      return drop == nullptr || drop->position() != former_table.FindDropPosition(*part) ||
-             (drop->former_position() != 0 && part->name() >= drop->next_name());
-    });
-    DEED_CO_RETURN_IF_ERROR(AddRetainedCopies(salvage, std::move(salvaged.stored_parts)));
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_lost,
+                             co_await HasLostRun(context, former_table.runs().GetRuns()));
+    if (former_table.has_drops()) {
+      DEED_CO_ASSIGN_OR_RETURN(SalvagedTable salvaged,
+                               co_await SalvageStoredParts(context, former_table));
+      const PartTable& table = salvage.replica.state().part_table();
+      std::erase_if(salvaged.stored_parts, [&](const PartPointer& part) {
+        const pb::DropList::Drop* drop = table.FindDrop(*part);
+        return drop == nullptr || drop->position() != former_table.FindDropPosition(*part) ||
+               (!is_lost && drop->former_position() != 0 && part->name() >= drop->next_name());
+      });
+      DEED_CO_RETURN_IF_ERROR(AddRetainedCopies(salvage, std::move(salvaged.stored_parts)));
+    }
+    if (is_lost) {
+      DEED_CO_RETURN_IF_ERROR(
+          EditSalvage(salvage, {}, {CreateControlPart(control_part->name(), pb::FormerRuns())}));
+    }
   }
   co_return Status();
 }
@@ -195,9 +195,9 @@ Task<Result<bool>> HasLostRun(FsckContext& context, std::vector<CatalogRunPointe
 
 Task<Status> SalvageCatalogRuns(FsckContext& context, Salvage& salvage) {
   DEED_CO_RETURN_IF_ERROR(salvage.replica.RestoreEndedDrops());
-  DEED_CO_RETURN_IF_ERROR(co_await SalvageRunsOfControlParts(context, salvage));
+  DEED_CO_RETURN_IF_ERROR(co_await AddLossesOfControlParts(context, salvage));
   DEED_CO_RETURN_IF_ERROR(co_await ReplaceRunsAfterLoss(context, salvage));
-  co_return salvage.losses.empty() ? Status() : co_await RetainPurgedFormerParts(context, salvage);
+  co_return salvage.losses.empty() ? Status() : co_await SalvageFormerRuns(context, salvage);
 }
 
 }  // namespace deed

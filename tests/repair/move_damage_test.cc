@@ -281,6 +281,29 @@ TEST_F(MoveDamageTest, UndoKeepsThePartsOfALostRecordOfADetachedPurge) {
   EXPECT_EQ(table.GetUsage().retained_count, 100);
 }
 
+TEST_F(MoveDamageTest, UndoKeepsTheDroppedPartsOfTheIntactFormerRuns) {
+  GetConfig().tuning.leader.max_parts_per_change = 4;
+  GetConfig().tuning.leader.purge_step_bytes = 1;
+  sim::SimNode& node = cluster.StartNode("node");
+  for (const char* prefix : {"a", "z"}) {
+    for (int index = 0; index < 100; ++index) {
+      ASSERT_THAT(Publish(node, "table", prefix + std::to_string(index)), IsCommitted());
+    }
+    Flush(node);
+  }
+  DropTable(node);
+  ASSERT_THAT(Commit(node, {{RenameNamespace{"table", "renamed"}}}), IsCommitted());
+  cluster.CrashNode(node);
+  DeleteObjects({GetCopyKey(*run_, 0), GetCopyKey(*run_, 1)});
+  EXPECT_THAT(Repair(kDiscard).losses,
+              Contains(testing::Field(&RepairLoss::message, HasSubstr("from \"z0\" to \"z99\""))));
+  EXPECT_THAT(FindProblems(), IsEmpty());
+  sim::SimNode& server = cluster.StartNode("server");
+  ASSERT_THAT(Commit(server, {{SetProperties{"table", {}}}}), IsCommitted());
+  RunFor(1min);
+  EXPECT_EQ(ListUndo(server).size(), 100);
+}
+
 TEST_F(MoveDamageTest, RunningNodeServesATableAfterItsSecondRepair) {
   sim::SimNode* observer = nullptr;
   for (const bool is_last : {false, true}) {
