@@ -6,7 +6,7 @@
 
 **Cause.** Nothing removed a former run from the runs that fsck checks.
 
-**Fix.** It is listed as a loss of the earlier revisions and views, and a discard ends those former runs.
+**Fix.** It is listed as a loss of the earlier revisions and views, and a discard ends those former runs and their views.
 
 **Cost.** That discard treats the shard like one with lost records: it raises the horizon, and a child needs `--divide-transactions`.
 

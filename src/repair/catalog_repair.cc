@@ -10,6 +10,7 @@
 #include "attempt/replacement.h"
 #include "catalog/internal_parts.h"
 #include "catalog/run_inheritance.h"
+#include "catalog/view_parts.h"
 #include "fsck/fsck_catalog.h"
 #include "repair/run_salvage.h"
 #include "repair/salvage_edit.h"
@@ -135,8 +136,16 @@ Task<Status> SalvageFormerRuns(FsckContext& context, Salvage& salvage) {
       DEED_CO_RETURN_IF_ERROR(AddRetainedCopies(salvage, std::move(salvaged.stored_parts)));
     }
     if (is_lost) {
+      std::vector<PartPointer> views;  // They would list only their other parts.
+      VisitViews(salvage.replica.state().part_table(),
+                 [&](const PartPointer& part, const pb::View& view) {
+                   if (!view.has_drop() && !view.has_inheritance() &&
+                       view.position().index() < former.position()) {
+                     views.push_back(part);
+                   }
+                 });
       DEED_CO_RETURN_IF_ERROR(
-          EditSalvage(salvage, {}, {CreateControlPart(control_part->name(), pb::FormerRuns())}));
+          EditSalvage(salvage, views, {CreateControlPart(control_part->name(), pb::FormerRuns())}));
     }
   }
   co_return Status();

@@ -514,16 +514,16 @@ Status MoveRepair::RemoveMisplacedParts(const std::string& shard) {
   for (const PartPointer& part : ListSalvagedParts(*damaged_shards_.at(shard), "")) {
     const std::string owner = GetOwnerShard(namespace_name, map, part->name());
     const uint64_t bound_index = part->GetFields().GetBoundIndex();
-    if (evidence_.IsRemoved(namespace_name, *part)) {
-      ledger_.AccountForPart(*part);
-    } else if (owner == shard) {
+    const bool is_removed = evidence_.IsRemoved(namespace_name, *part);
+    if (!is_removed && owner == shard) {
       continue;
-    } else if (!damaged_shards_.contains(owner)) {
-      // ListUnaccountedParts searches that shard.
-    } else if (salvaged_generations_.at(owner) > salvaged_generations_.at(shard) &&
-               damaged_shards_.at(owner)->exact_index >= bound_index) {
+    }
+    const bool is_owner_damaged = damaged_shards_.contains(owner);
+    if (is_removed ||
+        (is_owner_damaged && salvaged_generations_.at(owner) > salvaged_generations_.at(shard) &&
+         damaged_shards_.at(owner)->exact_index >= bound_index)) {
       ledger_.AccountForPart(*part);
-    } else {
+    } else if (is_owner_damaged) {  // ListUnaccountedParts searches an intact one.
       DEED_RETURN_IF_ERROR(BindPart(owner, part, bound_index));
     }
     removed.push_back(part);

@@ -188,6 +188,9 @@ TEST_F(MoveDamageTest, DiscardEndsAFormerRunWithoutACopy) {
   sim::SimNode& node = cluster.StartNode("node");
   PublishClones(node, 10);
   Flush(node);
+  const Result<View> view =
+      node.Run(node.core().OpenView({.namespace_name = "table", .lease = 60min}));
+  ASSERT_TRUE(view.ok());
   ASSERT_THAT(Commit(node, {{RenameNamespace{"table", "renamed"}}}), IsCommitted());
   RunFor(1s);
   OwnLog& log = node.core().components().own_log;
@@ -200,6 +203,8 @@ TEST_F(MoveDamageTest, DiscardEndsAFormerRunWithoutACopy) {
   EXPECT_THAT(Repair(kDiscard).remaining_problems, IsEmpty());
   EXPECT_THAT(FindProblems(), IsEmpty());
   EXPECT_EQ(ListStoredNames("renamed").size(), 10);
+  sim::SimNode& server = cluster.StartNode("server");
+  EXPECT_EQ(server.Run(server.core().RenewView({"table", view->id})).code(), StatusCode::kExpired);
 }
 
 TEST_F(MoveDamageTest, DiscardedPartLeavesTheViewOfARenamedTable) {
