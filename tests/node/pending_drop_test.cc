@@ -309,6 +309,18 @@ TEST_F(PendingDropTest, AMisplacedPartIsReportedAndAJoinOmitsIt) {
   EXPECT_THAT(ListNames(*node_, "table"), SizeIs(21));
 }
 
+TEST_F(PendingDropTest, ASnapshotBeforeTheJoinKeepsTheMisplacedParts) {
+  InsertParts("table", "first", 1);
+  SplitTable("table");
+  StoreMisplacedParts(1, {"a", "b", "c", "d", "e", "f", "g", "h"}, /*is_purged=*/false);
+  const std::vector<std::string> names = ListNames(*node_, "table");
+  ASSERT_GT(names.size(), 1);
+  ASSERT_THAT(Commit(*node_, {{Snapshot{"table", "copy"}}}), IsCommitted());
+  JoinTable("table");
+  EXPECT_THAT(ListNames(*node_, "table"), SizeIs(1));
+  EXPECT_EQ(ListNames(*node_, "copy"), names);
+}
+
 TEST_F(PendingDropTest, ARenameThatWaitsForTheDeletionOfItsTargetKeepsTheUndo) {
   for (int index = 0; index < 8; ++index) {
     const std::string source = fmt::format("source{}", index);

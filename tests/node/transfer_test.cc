@@ -558,12 +558,16 @@ TEST_F(TransferTest, ARenameLeavesThePurgeOfItsDeletedTargetComplete) {
   StartNodes();
   FillTable("a", 1000);
   FillTable("b", 5000);
-  const uint64_t purged_count = GetCounter("node.parts_purged");
+  size_t purged_count = 0;  // Including the parts that the rename itself purges.
+  GetNode().core().components().own_log.GetSession()->SetChangeObserver(
+      [&](const ShardLeader& /*shard*/, const Change& change) {
+        purged_count += change.header.is_purge() ? change.removed.size() : 0;
+      });
   ASSERT_THAT(Commit(GetNode(), {{DeleteNamespace{"b"}}}), IsCommitted());
   ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{"a", "b"}}}), IsCommitted());
   cluster_.scheduler().RunFor(10s);
-  // The rename itself purges the one resident part.
-  EXPECT_THAT(GetCounter("node.parts_purged") - purged_count, ::testing::AnyOf(5000, 5001));
+  GetNode().core().components().own_log.GetSession()->SetChangeObserver(nullptr);
+  EXPECT_EQ(purged_count, 5001);
   EXPECT_EQ(ListNames(GetNode(), "b").size(), 1001);
   EXPECT_EQ(ReadContent({"b", "p1"}), "ap1");
 }
