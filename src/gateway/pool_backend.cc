@@ -14,15 +14,6 @@
 namespace deed {
 namespace {
 
-// For an object whose ETag is no MD5 digest, rclone compares the digest in this header. It sends
-// the header only with a multipart upload, and otherwise takes objects of equal size for equal.
-void AddRcloneChecksum(const HttpHeaders& request_headers, Attributes& attributes) {
-  const std::optional<std::string_view> digest = FindHeader(request_headers, "Content-MD5");
-  if (digest && FindHeader(request_headers, "User-Agent").value_or("").starts_with("rclone/")) {
-    attributes.emplace("x-amz-meta-md5chksum", *digest);
-  }
-}
-
 // A namespace is listed, and can be exchanged, once it has had a part. It gets no properties, which
 // would refuse those of a restore or a rename.
 Task<Status> MarkBucketWritten(const PoolClient& client, const std::string& bucket) {
@@ -211,7 +202,8 @@ Task<Result<S3ObjectInfo>> PoolBackend::PutObject(const S3Request& request, S3Bo
   const PoolClient client = GetClient(request);
   Result<StagedPart> part = co_await StageObjectBody(service_, request.exchange.GetMemoryAccount(),
                                                      body, options_.timeout);
-  const HttpHeaders checksums = body.GetVerifiedChecksums();
+  HttpHeaders checksums = body.GetVerifiedChecksums();
+  AppendRcloneChecksum(request.exchange.GetRequest().headers, checksums);
   Result<std::string> manifest_id = std::string();
   if (part.ok() && !checksums.empty()) {
     manifest_id = co_await client.GetManifestId(part->upload);
@@ -222,7 +214,6 @@ Task<Result<S3ObjectInfo>> PoolBackend::PutObject(const S3Request& request, S3Bo
   }
   Attributes attributes = EncodeMetadata(metadata);
   AddChecksums(checksums, *manifest_id, attributes);
-  AddRcloneChecksum(request.exchange.GetRequest().headers, attributes);
   std::vector<Mutation> mutations;
   AppendMatchCondition(request, condition, mutations);
   mutations.emplace_back(Put{.namespace_name = request.bucket,
@@ -275,6 +266,7 @@ Task<Result<S3Object>> PoolBackend::GetObject(const S3Request& request,
       co_await transfers_.FindTransfer(GetClient(request), request.bucket, {&part->info, 1}));
   object.info.modified_time_ms = transfer.GetModifiedTimeMs(part->info);
   object.info.metadata = DecodeMetadata(part->attributes);
+  AppendRcloneMetadata(*part, object.info.metadata);
   object.checksums = GetChecksums(*part);
   const bool is_guessed = stream != nullptr && guess->info.version == part->info.version;
   service_.runtime().Count<"gateway.speculative_reads">(is_guessed ? 1 : 0);

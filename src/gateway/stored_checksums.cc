@@ -12,6 +12,8 @@ namespace deed {
 namespace {
 
 constexpr size_t kManifestPrefixBytes = 16;
+constexpr const char* kRcloneChecksumName = "x-amz-checksum-rclone-md5";  // No S3 algorithm.
+constexpr const char* kRcloneMetadataName = "x-amz-meta-md5chksum";
 
 std::string FormatSuffix(std::string_view manifest_id) {
   return fmt::format("@{}", manifest_id.substr(0, kManifestPrefixBytes));
@@ -37,6 +39,25 @@ HttpHeaders GetChecksums(const Part& object) {
     }
   }
   return checksums;
+}
+
+void AppendRcloneChecksum(const HttpHeaders& request_headers, HttpHeaders& checksums) {
+  const std::optional<std::string_view> digest = FindHeader(request_headers, "Content-MD5");
+  if (digest && FindHeader(request_headers, "User-Agent").value_or("").starts_with("rclone/")) {
+    checksums.emplace_back(kRcloneChecksumName, *digest);
+  }
+}
+
+void AppendRcloneMetadata(const Part& object, HttpHeaders& metadata) {
+  const auto entry = object.attributes.find(kRcloneChecksumName);
+  if (entry == object.attributes.end() || FindHeader(metadata, kRcloneMetadataName)) {
+    return;
+  }
+  const std::string& value = entry->second;
+  const std::string suffix = FormatSuffix(object.info.manifest_id);
+  if (value.ends_with(suffix) && std::ranges::all_of(value, absl::ascii_isgraph)) {
+    metadata.emplace_back(kRcloneMetadataName, value.substr(0, value.size() - suffix.size()));
+  }
 }
 
 Attributes RemoveChecksums(Attributes attributes) {

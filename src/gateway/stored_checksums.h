@@ -17,6 +17,12 @@ void AddChecksums(const HttpHeaders& checksums, std::string_view manifest_id,
 // Returns the x-amz-checksum-* headers that apply to the content of `object`.
 HttpHeaders GetChecksums(const Part& object);
 
+// If an ETag is no MD5 digest, rclone compares the one in x-amz-meta-md5chksum, or else only sizes.
+// It sends that header only with a multipart upload. So the Content-MD5 of its PutObject is stored
+// like a checksum, and returned in that header.
+void AppendRcloneChecksum(const HttpHeaders& request_headers, HttpHeaders& checksums);
+void AppendRcloneMetadata(const Part& object, HttpHeaders& metadata);
+
 // Two writes with equal content and metadata are identical, whichever checksums they state.
 Attributes RemoveChecksums(Attributes attributes);
 

@@ -211,3 +211,14 @@ def test_create_bucket_ends_the_deletion_of_a_split_table(start_cluster):
     bucket.request("PUT").expect(200)
     bucket.request("HEAD").expect(200)
     bucket.put("key")
+
+
+def test_digest_for_rclone_applies_only_to_its_content(cluster, bucket):
+    digest = "xMpCOKC5I4INzFCab3WEmw=="
+    bucket.put("key", b"1", {"Content-MD5": digest, "User-Agent": "rclone/v1.73"})
+    assert bucket.request("HEAD", "key").headers["x-amz-meta-md5chksum"] == digest
+    node = cluster.nodes[0]
+    clone = {"type": "clone", "namespace": bucket.bucket, "name": "key", "to_name": "changed"}
+    node.commit(clone | {"upload_id": node.stage(bucket.bucket, {"data": b"2"})}).expect(200)
+    response = bucket.request("GET", "changed").expect(200)
+    assert (response.body, response.headers.get("x-amz-meta-md5chksum")) == (b"2", None)
