@@ -164,6 +164,21 @@ class DatasetTest(unittest.TestCase):
         with open_dataset(self.client, self.namespace, schema=wider.schema) as dataset:
             assert dataset.to_table()["c0"].null_count == 1
 
+    def test_wider_type_than_that_of_the_first_part_needs_a_schema(self):
+        pairs = [([{"a": 1}], [{"a": 2, "b": 3}]), (pa.array([1], pa.float32()), [16777217.25])]
+        for number, columns in enumerate([*pairs, ([True], [5]), ([1], pa.array([2], pa.int8()))]):
+            for index, column in enumerate(columns):
+                sink = pa.BufferOutputStream()
+                parquet.write_table(pa.table({"c": column}), sink)
+                self.publish_files(
+                    f"{number}{index}", {"data.parquet": memoryview(sink.getvalue())}
+                )
+        for prefix in "012":
+            with open_dataset(self.client, self.namespace, prefix=prefix) as dataset:
+                self.assertRaisesRegex(ValueError, "cannot hold", dataset.to_table)
+        with open_dataset(self.client, self.namespace, prefix="3") as dataset:
+            assert dataset.to_table().to_pydict() == {"c": [1, 2]}
+
     def test_name_of_a_part_is_not_a_path(self):
         names = sorted(["~", "~/a", "./~", "file:///a", "mock://a", "/a//b/", "..", "_a", "a%41"])
         for index, name in enumerate(names):

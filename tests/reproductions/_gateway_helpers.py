@@ -177,7 +177,8 @@ class SelectiveReplyLossProxy:
 
 
 class DelayProxy:
-    """Forwards TCP to `target_port` on loopback. While `is_forwarding` is clear, it delays the bytes
+    """Forwards TCP to `target_port` on loopback. While `is_forwarding` is clear, it delays the
+    bytes
     that its clients send. It delays each client's FIN by a further second.
     """
 

@@ -68,7 +68,8 @@ class ResolutionProxy(StoreProxy):
 
 
 def interrupt_resolutions(deployment, blocked_server_ids, *node_options):
-    """Splits `t` over the nodes `first`, which leads the root, and `second`. After the decision, the
+    """Splits `t` over the nodes `first`, which leads the root, and `second`. After the decision,
+    the
     writes of `blocked_server_ids` fail, and both nodes are killed.
 
     Returns the contents of the acknowledged parts, and the prefix of the root's log.

@@ -1,8 +1,8 @@
 """One abandoned open upload makes a node with a small memory-limit fail all reads of a wide part.
 
-A client sends 2,000 files of 100 bytes to an open upload, and disappears. From 35 s later, the script
-reads a file of a committed part of 30,000 files, and meanwhile publishes a part of 3,000 files. With
---control, the client deletes its upload.
+A client sends 2,000 files of 100 bytes to an open upload, and disappears. From 35 s later, the
+script reads a file of a committed part of 30,000 files, and meanwhile publishes a part of 3,000
+files. With --control, the client deletes its upload.
 """
 
 import json

@@ -44,7 +44,7 @@ def main():
             ]
         # A worker that refuses to run beside another prefix tells the operator.
         has_exited_worker = any(worker.poll() is not None for worker in workers)
-        for table, worker in zip(TABLES, workers):
+        for table, worker in zip(TABLES, workers, strict=False):
             worker.kill()
             result = finish_command(worker)
             report_count = result.stdout.count("earliest_instant")

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""BAK1: no transaction is divided, also if the backup's leader refuses the snapshot of one table (K58).
+"""BAK1: no transaction is divided, also if the backup's leader refuses the snapshot of one table
+(K58).
 
 A node with `--memory-limit 256MiB` runs on the backup. An update changes 20 tables, adds 16,000
 parts to the last, and moves a part from the first to the last. With --control, the limit is 2 GiB.

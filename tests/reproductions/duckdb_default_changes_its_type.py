@@ -16,7 +16,8 @@ DEFAULTS = [("DOUBLE", "1e-1 * 3"), ("INTEGER", "25e-1"), ("DOUBLE", "1e9 * 1e9"
 findings = []
 with Deployment() as deployment:
     process = DuckdbProcess(deployment)
-    for index, (column_type, default) in enumerate(DEFAULTS):
+    for index, (column_type, literal) in enumerate(DEFAULTS):
+        default = literal
         if IS_CONTROL:
             default = re.sub(r"\d+e-?\d+", r"'\g<0>'::DOUBLE", default)
         own_results, pool_results = process.run_on_both_databases(

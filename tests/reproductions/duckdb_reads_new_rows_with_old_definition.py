@@ -17,8 +17,10 @@ from _duckdb_helpers import IS_CONTROL, DuckdbProcess
 DURATION_S = 10
 EXPECTED_SUMS = {"euros": 10, "cents": 1000}
 CONVERSIONS = [
-    "BEGIN; ALTER TABLE prices RENAME euros TO cents; UPDATE prices SET cents = cents * 100; COMMIT",
-    "BEGIN; ALTER TABLE prices RENAME cents TO euros; UPDATE prices SET euros = euros // 100; COMMIT",
+    "BEGIN; ALTER TABLE prices RENAME euros TO cents; "
+    "UPDATE prices SET cents = cents * 100; COMMIT",
+    "BEGIN; ALTER TABLE prices RENAME cents TO euros; "
+    "UPDATE prices SET euros = euros // 100; COMMIT",
 ]
 QUERY = "SELECT any_value(alias(COLUMNS(*))), sum(COLUMNS(*)) FROM prices"
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""TX10: a duplicate of a part above 2 MiB, with its files opened in the same order, uploads no bytes.
+"""TX10: a duplicate of a part above 2 MiB, with its files opened in the same order, uploads no
+bytes.
 
 The requests of the second upload end in the opposite order. With --control, they end in the same.
 """

@@ -2,7 +2,8 @@
 """TTL2, TTL6: parts expire also if their table is exchanged twice while the leader scans their run.
 
 The read of the catalog run with the due markers is delayed. The table is exchanged meanwhile, and
-exchanged back directly after that read. It has been exchanged twice before. With --control, both exchanges follow the read by 2 s.
+exchanged back directly after that read. It has been exchanged twice before. With --control, both
+exchanges follow the read by 2 s.
 """
 
 import threading

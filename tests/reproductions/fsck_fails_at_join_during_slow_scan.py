@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""DMG3: `deed fsck` passes an intact pool, also if a table is joined while it reads the table's runs.
+"""DMG3: `deed fsck` passes an intact pool, also if a table is joined while it reads the table's
+runs.
 
 The reads of fsck are delayed beyond `gc-retention`, which the script shortens to 1 s. With
 --control, the table is not joined.

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """GW6: if the instant of a version 2 listing is lost before gc-retention, the next page gets 400.
 
-The first page comes from a gateway whose clock is 9 minutes behind, and the second page from one with
-a correct clock. Between them, a merge replaces the last part with one whose name is the first, and
-`deed gc erase` ends the retention of the listed instant. With --control, all clocks are right.
+The first page comes from a gateway whose clock is 9 minutes behind, and the second page from one
+with a correct clock. Between them, a merge replaces the last part with one whose name is the first,
+and `deed gc erase` ends the retention of the listed instant. With --control, all clocks are right.
 Needs cc.
 """
 

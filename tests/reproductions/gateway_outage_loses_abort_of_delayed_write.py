@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """An acknowledged object survives the delayed write of a gateway whose abort has timed out (K4).
 
-A gateway forwards a PUT to the leader, and is then cut off from the leader and the store. Its client
-leaves, repeats the PUT on the leader, and later writes newer content. The partition ends after 40 s,
-and the delayed bytes arrive. With --control, both tries have one x-amz-meta-deed-call-id.
+A gateway forwards a PUT to the leader, and is then cut off from the leader and the store. Its
+client leaves, repeats the PUT on the leader, and later writes newer content. The partition ends
+after 40 s, and the delayed bytes arrive. With --control, both tries have one
+x-amz-meta-deed-call-id.
 """
 
 import contextlib

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """An acknowledged object survives a delayed write that is abandoned beside many others (K4).
 
-A gateway and the leader of ten other buckets cannot write to the store. Clients abandon 4,300 PUTs to
-those buckets, whose aborts stay pending. The gateway then forwards a PUT to a healthy leader on a
-connection that stalls and is reset; new connections work. That client leaves too, and writes newer
-content on the leader. The delayed bytes then arrive. With --control, only 100 other PUTs are abandoned.
+A gateway and the leader of ten other buckets cannot write to the store. Clients abandon 4,300 PUTs
+to those buckets, whose aborts stay pending. The gateway then forwards a PUT to a healthy leader on
+a connection that stalls and is reset; new connections work. That client leaves too, and writes
+newer content on the leader. The delayed bytes then arrive. With --control, only 100 other PUTs are
+abandoned.
 """
 
 import contextlib

@@ -35,7 +35,8 @@ def main():
         ) as loop:
             result = deployment.run_command(*BACKUP_COMMAND, timeout_s=300)
         summary = (
-            f"after {time.monotonic() - start_time:.0f} s and {2 * loop.call_count} new tables, the "
+            f"after {time.monotonic() - start_time:.0f} s and {2 * loop.call_count} new tables, "
+            "the "
             f"backup has {describe_result(result)}"
         )
         report_findings([summary] * (result.returncode != 0), summary)

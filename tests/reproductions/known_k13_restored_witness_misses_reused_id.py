@@ -49,7 +49,7 @@ def transfer_registers(request, thread_id, registers):
 
 
 class MemorySnapshot:
-    """The writable memory and the registers of a stopped child process. Its sockets are not saved."""
+    """The writable memory and the registers of a stopped child process, without its sockets."""
 
     def __init__(self, process):
         self.directory = Path(f"/proc/{process.pid}")

@@ -1,8 +1,8 @@
 """One read of 200 MB that waits behind a slow client makes all reads of 1 MB on that node fail.
 
-The node has default settings. One client downloads the response of a batch read of 20 MB at 400 KB/s.
-Another sends a batch read of 200 MB, and a third then reads single files of 1 MB. With --control,
-the first client downloads at full speed.
+The node has default settings. One client downloads the response of a batch read of 20 MB at 400
+KB/s. Another sends a batch read of 200 MB, and a third then reads single files of 1 MB. With
+--control, the first client downloads at full speed.
 """
 
 import json

@@ -3,8 +3,9 @@
 
 The network delays the first copy of the PUT that creates a log's mirror, and its retransmission
 succeeds. The leader is stopped for about 2 s, with correct clocks. While the third bucket is
-unreachable for it, a successor seals the log and commits a name. The first bucket then returns empty,
-the delayed PUT arrives, and the leader resumes. With --control, the delayed PUT never arrives.
+unreachable for it, a successor seals the log and commits a name. The first bucket then returns
+empty, the delayed PUT arrives, and the leader resumes. With --control, the delayed PUT never
+arrives.
 """
 
 import signal

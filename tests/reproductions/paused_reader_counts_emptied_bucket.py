@@ -2,9 +2,9 @@
 """B2, ZON1: a reader never counts a zonal bucket that has returned empty (S51).
 
 The leader commits a part in two buckets, since its write to the third one fails, and is killed.
-Another node, which reads the log from the store, is paused like a virtual machine, whose clocks do not
-advance, after its first reads of that slot have failed. The first bucket then loses its objects. With
---control, the node's clocks advance during the pause. Needs cc.
+Another node, which reads the log from the store, is paused like a virtual machine, whose clocks do
+not advance, after its first reads of that slot have failed. The first bucket then loses its
+objects. With --control, the node's clocks advance during the pause. Needs cc.
 """
 
 import threading

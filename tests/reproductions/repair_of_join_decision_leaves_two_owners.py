@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""B1, B2, DMG2: after a repair, a name has one shard, and an acknowledged write is read on any node.
+"""B1, B2, DMG2: after a repair, a name has one shard, and an acknowledged write is read on any
+node.
 
 A table is joined. Its three leaders are killed after the root has resolved the join, and before the
-second child has. The segment with the decision, in the first child's log, is truncated, and the pool is
-repaired. A fourth node, which has kept running, then overwrites a name of the second child. With
---control, no segment is truncated.
+second child has. The segment with the decision, in the first child's log, is truncated, and the
+pool is repaired. A fourth node, which has kept running, then overwrites a name of the second child.
+With --control, no segment is truncated.
 """
 
 import contextlib
@@ -59,7 +60,7 @@ def split_over_four_nodes(deployment):
 
 
 def interrupt_join(deployment):
-    """Returns the surviving node, a name of the second child, and the key of the decision's segment.
+    """Returns the surviving node, a name of the second child, and the decision's segment key.
 
     Returns None if the shards shared a leader, so that the root has not resolved the join alone.
     """

@@ -3,8 +3,8 @@
 
 A table with 300 parts is split. The root's leader is killed after the decision and before its own
 resolutions, and the child on the second node has resolved its intent. The segment with the decision
-is truncated. With --control, the writes of both nodes fail after the decision, so no shard has resolved
-its intent, and the same segment is truncated.
+is truncated. With --control, the writes of both nodes fail after the decision, so no shard has
+resolved its intent, and the same segment is truncated.
 """
 
 import time

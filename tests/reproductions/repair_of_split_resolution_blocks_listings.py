@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """DMG2: after a repair that exits with 0, `deed ls` lists a split table.
 
-A table is split, and the nodes are killed after the root's resolution and before that of the child on
-the second node. The segment with the root's resolution is truncated, and the pool is repaired. With
---control, no segment is truncated.
+A table is split, and the nodes are killed after the root's resolution and before that of the child
+on the second node. The segment with the root's resolution is truncated, and the pool is repaired.
+With --control, no segment is truncated.
 """
 
 import contextlib

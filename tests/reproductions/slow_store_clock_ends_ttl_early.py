@@ -2,8 +2,8 @@
 """TTL2, TTL3: one wrong clock does not end a TTL early.
 
 The store's clock is 10 minutes behind while a node starts and commits a deduplication marker with a
-ttl_ms of 5 minutes, and is then corrected. The node's clock is always right, and the leader does not
-change. With --control, the store's clock is always right. Needs cc.
+ttl_ms of 5 minutes, and is then corrected. The node's clock is always right, and the leader does
+not change. With --control, the store's clock is always right. Needs cc.
 """
 
 import time

@@ -1,4 +1,5 @@
-"""A starting node that is cut off from the store for over 5 minutes calls the store unsafe, and exits.
+"""A starting node that is cut off from the store for over 5 minutes calls the store unsafe, and
+exits.
 
 Its outage begins during its check of the store. The collector of another node deletes the key of
 that check after 5 minutes, so the script takes about 6. With --control, the outage lasts 20 s.

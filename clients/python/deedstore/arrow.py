@@ -36,7 +36,7 @@ def open_dataset(
     """Yields a dataset of the file `path` of each part whose name starts with `prefix`.
 
     All scans show one instant. That is `revision`, or that of a view which the block holds.
-    `schema` defaults to that of the first part. A scan then fails at a part with a further column.
+    `schema` defaults to that of the first part. A scan then fails at a part that it cannot hold.
     """
     with contextlib.ExitStack() as cleanup:
         if revision is None:
@@ -58,7 +58,7 @@ def open_dataset(
         paths = [_encode_path(part.name) for part in parts]
         if schema is None:
             schema = file_format.inspect(paths[0], filesystem) if paths else pyarrow.schema([])
-            handler.permitted_columns = frozenset(schema.names)
+            handler.inferred_schema = schema
         yield pyarrow.dataset.FileSystemDataset.from_paths(paths, schema, file_format, filesystem)
 
 
@@ -128,6 +128,17 @@ def _find_column_chunks(footer: bytes) -> dict[int, str]:
     return columns_by_offset
 
 
+def _can_hold_column(schema: pyarrow.Schema, field: pyarrow.Field) -> bool:
+    if (index := schema.get_field_index(field.name)) < 0:
+        return False
+    schemas = [pyarrow.schema([each]) for each in (schema.field(index), field)]
+    try:
+        unified = pyarrow.unify_schemas(schemas, promote_options="permissive")
+    except pyarrow.ArrowException:
+        return False
+    return bool(unified.field(0).type == schema.field(index).type)
+
+
 class _TrackedFile(PartFile):
     def read_buffer(self, size: int) -> memoryview:
         """pyarrow prefers this method to `read`, which copies the bytes twice."""
@@ -139,7 +150,7 @@ class _PartFileSystem(pyarrow.fs.FileSystemHandler):  # type: ignore[misc]
 
     def __init__(self, reader: ColumnReader) -> None:
         self._reader = reader
-        self.permitted_columns: frozenset[str] | None = None
+        self.inferred_schema: pyarrow.Schema | None = None
 
     def get_type_name(self) -> str:
         return "deedstore"
@@ -156,14 +167,15 @@ class _PartFileSystem(pyarrow.fs.FileSystemHandler):  # type: ignore[misc]
         return pyarrow.PythonFile(_EXIT_BARRIER.track_object(file), "r")
 
     def _check_columns(self, file: ColumnarFile) -> None:
-        """pyarrow would omit a column that the schema lacks."""
-        if self.permitted_columns is None or (metadata := _parse_metadata(file.footer)) is None:
+        """pyarrow would omit what the schema lacks, and cast the values to its types."""
+        if self.inferred_schema is None or (metadata := _parse_metadata(file.footer)) is None:
             return
-        for column in metadata.schema.to_arrow_schema().names:
-            if column not in self.permitted_columns:
+        schema = metadata.schema.to_arrow_schema()
+        for field in () if schema.equals(self.inferred_schema) else schema:
+            if not _can_hold_column(self.inferred_schema, field):
                 raise ValueError(
-                    f"part {file.part.name!r} has the column {column!r}, which the first part "
-                    "lacks; pass `schema` to open_dataset"
+                    f"part {file.part.name!r} has the column {field.name!r} of type {field.type}, "
+                    "which the first part's schema cannot hold; pass `schema` to open_dataset"
                 )
 
     def _reject_call(self, *_arguments: Any, **_options: Any) -> NoReturn:
