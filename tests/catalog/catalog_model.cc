@@ -59,8 +59,10 @@ struct MutationStep {
       return pb::Receipt::NOT_FOUND;
     }
     for (const auto& [name, part] : source.parts) {
-      target.last_index = std::max(target.last_index, part.sequence) + 1;  // S151
-      target.parts[name] = {target.last_index, owner, part.files, part.sequence};
+      target.last_index = std::max(target.last_index, part.sequence);  // S151, S153
+    }
+    for (const auto& [name, part] : source.parts) {
+      target.parts[name] = {++target.last_index, owner, part.files, part.sequence};
     }
     target.last_index = std::max<uint64_t>(target.last_index, 1);
     target.is_snapshot_target = true;
