@@ -6,6 +6,7 @@ import subprocess
 import time
 from urllib.parse import quote
 
+from _deployment import generate_operation_id
 from _repair import IS_CONTROL, call_api, commit, get_previous_deed, require
 
 __all__ = ["IS_CONTROL"]
@@ -45,8 +46,10 @@ def get_counter(node, name):
 
 def restore_state(node, namespace, **fields):
     """Sends the requests of one restore. Returns the status and the body of the last one."""
+    path = f"/v1/namespaces/{namespace}/restores"
+    headers = {"Idempotency-Key": generate_operation_id()} if fields.get("restart") else {}
     while True:
-        status, reply = call_api(node, "POST", f"/v1/namespaces/{namespace}/restores", fields)
+        status, reply = call_api(node, "POST", path, fields, headers)
         if status != 200 or not reply["truncated"]:
             return status, reply
         fields |= {"start_after": reply["next_start_after"]}

@@ -65,6 +65,7 @@ def run_trial(deployment, dropped_count):
     commit_mutations(nodes[0], create_set_properties("t", max_shards=2))
     time.sleep(8)  # The purge ends.
     undo = {"to_namespace": "t", "before": drop_id, "prefix": "old/", "keep_existing": True}
+    undo["restart"] = True  # The view of a drop of an earlier release is no proof.
     require(restore_state(nodes[0], "t", **undo)[0] == 200, "the undo failed")
     expected_names = set(list_parts(nodes[0], "t"))
     require(len(expected_names) > dropped_count + 3000, "the undo has not restored all parts")
