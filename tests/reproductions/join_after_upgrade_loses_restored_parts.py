@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """B1, SH1, UPG7: a join hides acknowledged parts if 0.4.0 has split their table during a purge.
 
-Release 0.4.0 drops a partition, and splits the table while it purges that drop. The pool is upgraded
-before the purge ends. The drop is then undone, and the table is joined. With --control, the purge
-ends before the upgrade. It needs the build of 0.4.0 in build/last-release.
+Release 0.4.0 drops a partition, and splits the table while it purges that drop. The pool is
+upgraded before the purge ends. The drop is then undone, and the table is joined. With --control,
+the purge ends before the upgrade. It needs the build of 0.4.0 in build/last-release.
 """
 
 import time
