@@ -27,6 +27,13 @@ std::string ComputeShortDigest(std::string_view text) {
   return EncodeHex(ViewBytes(ComputeSha256(text)).substr(0, kDigestBytes));
 }
 
+Task<Status> CommitMarkers(const NodeClient& node, std::vector<Mutation> mutations) {
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await node.Commit(std::move(mutations)));
+  co_return outcome.kind == OutcomeKind::kCommitted
+      ? Status()
+      : Status(StatusCode::kUnavailable, outcome.message);
+}
+
 }  // namespace
 
 std::string GetImportMarkerPrefix(std::string_view namespace_name) {
@@ -141,6 +148,24 @@ Task<Status> ImportRecord::RetireMarkers(MarkerVersions markers,
       });
 }
 
+Task<Status> ImportRecord::MarkBoundNames() const {
+  std::vector<std::vector<Mutation>> batches;
+  const auto add_marker = [&](const PartInfo& part) {
+    if (batches.empty() || batches.back().size() >= kMarkersPerRemoval) {
+      batches.emplace_back();
+    }
+    batches.back().emplace_back(Put{.namespace_name = marker_namespace_,
+                                    .name = GetMarkerName(part.name),
+                                    .ignore_existing = true,
+                                    .is_empty = true});
+    return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await node_.VisitParts(namespace_name_, {}, add_marker));
+  co_return co_await RunInParallel(
+      node_.runtime(), batches.size(), kMaxRemovalsInFlight,
+      [&](size_t index) { return CommitMarkers(node_, std::move(batches[index])); });
+}
+
 Task<Result<bool>> ImportRecord::BelongsToTable(std::string revision) const {
   if (base_index_ == 0) {
     co_return true;
@@ -160,10 +185,7 @@ Task<Status> ImportRecord::AssignToTable() const {
                 .name = GetTableMarkerName(),
                 .ignore_existing = true,
                 .is_empty = true};
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await node_.Commit({put}));
-  co_return outcome.kind == OutcomeKind::kCommitted
-      ? Status()
-      : Status(StatusCode::kUnavailable, outcome.message);
+  co_return co_await CommitMarkers(node_, {put});
 }
 
 Task<Result<std::optional<PartInfo>>> ImportRecord::FindFirstMarker() const {

@@ -52,6 +52,9 @@ class ImportRecord {
   Task<Status> ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_source) const;
   // Retires all markers, unless they are those of the namespace's table.
   Task<Status> RetireMarkersOfOtherTable() const;
+  // Gives each part of the namespace a marker, since an import under another name may have bound
+  // it.
+  Task<Status> MarkBoundNames() const;
 
   // Returns true unless a transfer has followed the markers at `revision` of their namespace.
   Task<Result<bool>> BelongsToTable(std::string revision = "") const;

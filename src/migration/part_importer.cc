@@ -60,6 +60,7 @@ Task<Status> PartImporter::Start() {
   if (is_record_complete_ && !belongs_to_table) {
     if (!was_namespace_empty_) {
       DEED_CO_RETURN_IF_ERROR(co_await record_.RetireMarkersOfOtherTable());
+      DEED_CO_RETURN_IF_ERROR(co_await record_.MarkBoundNames());
     }
     DEED_CO_RETURN_IF_ERROR(co_await record_.AssignToTable());
   } else if (!is_record_complete_ && belongs_to_table) {
@@ -83,8 +84,9 @@ Task<Status> PartImporter::ReadProperties() {
 }
 
 Status PartImporter::CheckAttributes() const {
-  if (source_properties_ && stored_properties_ && !options_.overwrites &&
-      source_properties_->attributes != stored_properties_->properties.attributes) {
+  if (is_export_ && stored_properties_ && !options_.overwrites &&
+      source_properties_.value_or(NamespaceProperties()).attributes !=
+          stored_properties_->properties.attributes) {
     return {StatusCode::kPreconditionFailed,
             "the properties of the namespace have other attributes than those of the export; "
             "--overwrite imports the part under them"};
@@ -92,7 +94,8 @@ Status PartImporter::CheckAttributes() const {
   return {};
 }
 
-Task<Status> PartImporter::PlanProperties(NamespaceProperties properties) {
+Task<Status> PartImporter::PlanProperties(std::optional<NamespaceProperties> properties) {
+  is_export_ = true;
   source_properties_ = std::move(properties);
   co_return Status();
 }

@@ -25,7 +25,7 @@ class PartImporter {
 
   // Takes the properties of the source, before ImportPart. A namespace that has properties keeps
   // them, since a repeated import must not undo their change.
-  Task<Status> PlanProperties(NamespaceProperties properties);
+  Task<Status> PlanProperties(std::optional<NamespaceProperties> properties);
   // ImportPart calls it before it binds a part, so an import that binds none changes nothing.
   Task<Status> CommitProperties();
 
@@ -55,6 +55,7 @@ class PartImporter {
   const ImportOptions& options_;
   PartPipeline& pipeline_;
   ImportRecord record_{node_, options_.namespace_name};
+  bool is_export_ = false;
   std::optional<NamespaceProperties> source_properties_;
   std::optional<VersionedProperties> stored_properties_;  // Each put requires their version.
   bool was_namespace_empty_ = false;

@@ -297,8 +297,8 @@ Task<Status> VisitExportedParts(Runtime& runtime, Source& source, const ExportLi
       other_indexes.push_back(*std::move(index));
     }
   }
-  if (settings.properties && visit_properties) {
-    DEED_CO_RETURN_IF_ERROR(co_await visit_properties(*settings.properties));
+  if (visit_properties) {
+    DEED_CO_RETURN_IF_ERROR(co_await visit_properties(settings.properties));
   }
   // The index of another share may be on another disk.
   bool may_have_match = indexes.size() + other_indexes.size() < settings.share_count;

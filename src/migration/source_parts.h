@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <functional>
 #include <limits>
+#include <optional>
 
 #include "copy/plain_part.h"
 #include "deed/properties.h"
@@ -18,8 +19,8 @@ inline constexpr size_t kObjectDepth = std::numeric_limits<size_t>::max();
 // Unless `error` is ok, it tells why the part cannot be imported, and only its name is valid.
 using PartVisitor = std::function<Task<Status>(PlainPart part, Status error)>;
 
-// Is called before the first part, if the source is the export of a namespace with properties.
-using PropertyVisitor = std::function<Task<Status>(NamespaceProperties)>;
+// Is called before the first part, if the source is an export.
+using PropertyVisitor = std::function<Task<Status>(std::optional<NamespaceProperties>)>;
 
 // Visits the parts of `selection` until `visit` fails. Each directory at `part_depth` is a part,
 // and so is each file above that depth.

@@ -159,3 +159,23 @@ def test_share_rejects_a_prefix_that_no_index_has(cluster, namespace, tmp_path):
         assert b"--allow-empty" in cluster.run_deed(*arguments, "q", exit_code=2).stderr
         run_json(cluster, *arguments, "p")
     assert cluster.nodes[0].list_names(f"{namespace}.copy") == ["p"]
+
+
+def test_first_import_after_a_rename_marks_the_parts_of_other_sources(cluster, namespace, tmp_path):
+    node, loaded = cluster.nodes[0], f"{namespace}.loaded"
+    first, second = (write_directory(tmp_path / name, {f"{name}/f": b"1"}) for name in "ab")
+    run_json(cluster, "import", loaded, first)
+    cluster.run_deed("rename-namespace", loaded, namespace)
+    run_json(cluster, "import", namespace, second, "--first-import")
+    cluster.run_deed("rename", namespace, "a", "merged")
+    run_json(cluster, "import", namespace, first, "--if-removed", "skip")
+    assert node.list_names(namespace) == ["b", "merged"]
+
+
+def test_export_without_properties_has_no_attributes(cluster, namespace, tmp_path):
+    publish_parts(cluster.nodes[0], namespace, {"p": {"f": b"1"}})
+    run_json(cluster, "export", namespace, tmp_path / "export")
+    set_schema(cluster.nodes[0], f"{namespace}.copy", "new")
+    arguments = ("import", f"{namespace}.copy", tmp_path / "export")
+    assert b"other attributes" in cluster.run_deed(*arguments, exit_code=1).stderr
+    run_json(cluster, *arguments, "--overwrite")
