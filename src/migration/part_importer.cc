@@ -57,11 +57,11 @@ Task<Status> PartImporter::Start() {
   was_namespace_empty_ = !part;
   is_record_complete_ = was_namespace_empty_ || options_.is_first_import;
   DEED_CO_ASSIGN_OR_RETURN(const bool belongs_to_table, co_await record_.BelongsToTable());
+  if (options_.is_first_import && !was_namespace_empty_) {
+    DEED_CO_RETURN_IF_ERROR(co_await record_.RetireMarkersOfOtherTable());
+    DEED_CO_RETURN_IF_ERROR(co_await record_.MarkBoundNames());
+  }
   if (is_record_complete_ && !belongs_to_table) {
-    if (!was_namespace_empty_) {
-      DEED_CO_RETURN_IF_ERROR(co_await record_.RetireMarkersOfOtherTable());
-      DEED_CO_RETURN_IF_ERROR(co_await record_.MarkBoundNames());
-    }
     DEED_CO_RETURN_IF_ERROR(co_await record_.AssignToTable());
   } else if (!is_record_complete_ && belongs_to_table) {
     DEED_CO_ASSIGN_OR_RETURN(const auto marker, co_await record_.FindFirstMarker());
