@@ -138,6 +138,7 @@ TableDefinition TableDefinition::Create(ClientContext& context, const CreateTabl
   for (const auto& column : info.columns.Logical()) {
     definition.columns.push_back(ConvertColumn(context, column));
   }
+  definition.created_column_count = definition.columns.size();
   for (const auto& constraint : info.constraints) {
     if (constraint->type != ConstraintType::NOT_NULL) {
       ThrowUnsupported(EnumUtil::ToString(constraint->type) + " constraints");
@@ -154,6 +155,9 @@ TableDefinition TableDefinition::Decode(ClientContext& context, const std::strin
                       document.at("format").dump());
   }
   TableDefinition definition{.id = document.at("id"), .name = document.at("name")};
+  if (document.contains("created_column_count")) {
+    definition.created_column_count = document["created_column_count"].get<size_t>();
+  }
   for (const auto& entry : document.at("columns")) {
     Column column{.name = entry.at("name"),
                   .stored_name = entry.at("stored_name"),
@@ -189,6 +193,9 @@ void TableDefinition::CheckUsable() const {
 std::string TableDefinition::Encode() const {
   CheckUsable();
   nlohmann::json document = {{"format", kDefinitionFormat}, {"id", id}, {"name", name}};
+  if (created_column_count) {
+    document["created_column_count"] = *created_column_count;
+  }
   for (const Column& column : columns) {
     nlohmann::json entry = {{"name", column.name},
                             {"stored_name", column.stored_name},

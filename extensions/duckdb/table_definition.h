@@ -39,6 +39,8 @@ struct TableDefinition {
   std::string id;  // Distinguishes the tables that have had one name.
   std::string name;
   std::vector<Column> columns = {};
+  // The number of columns of CREATE TABLE. Unknown for a table that version 0.5 has created.
+  std::optional<size_t> created_column_count = {};
   // Not empty if the stored text of a column is invalid. The table can then only be listed and
   // dropped, and that column has the type NULL.
   std::string decoding_error = {};

@@ -8,7 +8,6 @@
 namespace duckdb::deedstore {
 namespace {
 
-constexpr char kColumnCountAttribute[] = "column_count";
 constexpr char kColumnDigestAttribute[] = "column_digest";
 
 // Columns are only appended, so the digest of the first columns of a table never changes.
@@ -26,10 +25,11 @@ std::string GetAttribute(const deed::PartInfo& part, const std::string& name) {
   return part.attributes && part.attributes->contains(name) ? part.attributes->at(name) : "";
 }
 
+// Compares all columns of CREATE TABLE, since only those of ADD COLUMN have an initial value.
 bool HasSameColumns(const deed::PartInfo& identity_part, const TableDefinition& definition) {
-  const std::string column_count = GetAttribute(identity_part, kColumnCountAttribute);
-  return !column_count.empty() && GetAttribute(identity_part, kColumnDigestAttribute) ==
-                                      ComputeColumnDigest(definition, std::stoull(column_count));
+  return definition.created_column_count &&
+         GetAttribute(identity_part, kColumnDigestAttribute) ==
+             ComputeColumnDigest(definition, *definition.created_column_count);
 }
 
 [[noreturn]] void ThrowForeignPart(const deed::PartInfo& part, const TableDefinition& definition) {
@@ -53,9 +53,8 @@ deed::Put CreateIdentityPut(const std::string& namespace_name, const TableDefini
                 .overwrite = !is_new_table,
                 .is_empty = true};
   if (is_new_table) {
-    const size_t column_count = definition.columns.size();
-    put.attributes = {{kColumnCountAttribute, std::to_string(column_count)},
-                      {kColumnDigestAttribute, ComputeColumnDigest(definition, column_count)}};
+    put.attributes = {
+        {kColumnDigestAttribute, ComputeColumnDigest(definition, definition.columns.size())}};
   }
   return put;
 }

@@ -57,6 +57,51 @@ bool ChangesRows(const deed::ChangeEntry& change) {
   return std::ranges::none_of(change.removed, MergeLock::IsClaim, &deed::RemovedPart::name);
 }
 
+// The versions of the data parts by name, and the names of the identity parts.
+using RowPartVersions = std::map<std::string, std::string>;
+
+void AddRowPart(RowPartVersions& versions, const std::string& name, const std::string& version) {
+  if (name.starts_with(kDataPartPrefix)) {
+    versions[name] = version;
+  } else if (name.starts_with(kIdentityPartPrefix)) {
+    versions[name] = "";
+  }
+}
+
+// Returns true if `listed_revision` has the data parts and identity parts of `feed_revision`, or
+// those before one of `changes`, which end at `feed_revision`. Returns false if a listing fails.
+bool IsReachedByFeed(Pool& pool, const std::string& namespace_name,
+                     const std::string& listed_revision, const std::string& feed_revision,
+                     const std::vector<deed::ChangeEntry>& changes) {
+  const auto list_versions = [&](const std::string& revision) {
+    const PartListing listing =
+        pool.ListParts(namespace_name, /*include_attributes=*/false, revision);
+    RowPartVersions versions;
+    for (const deed::PartInfo& part : listing.parts) {
+      AddRowPart(versions, part.name, part.version);
+    }
+    return versions;
+  };
+  RowPartVersions listed_versions;
+  RowPartVersions feed_versions;
+  try {
+    listed_versions = list_versions(listed_revision);
+    feed_versions = list_versions(feed_revision);
+  } catch (const IOException&) {
+    return false;
+  }
+  for (auto change = changes.rbegin(); change != changes.rend() && feed_versions != listed_versions;
+       ++change) {
+    for (const deed::PartInfo& part : change->added) {
+      feed_versions.erase(part.name);
+    }
+    for (const deed::RemovedPart& part : change->removed) {
+      AddRowPart(feed_versions, part.name, part.version);
+    }
+  }
+  return feed_versions == listed_versions;
+}
+
 }  // namespace
 
 TransactionSnapshot::TransactionSnapshot(ClientContext& context, Pool& pool,
@@ -341,6 +386,7 @@ TransactionSnapshot::Observations TransactionSnapshot::ObserveTables(const Names
 
 bool TransactionSnapshot::HasSameRows(const std::string& namespace_name, std::string revision,
                                       const std::string& later_revision) {
+  std::vector<deed::ChangeEntry> changes;
   while (revision != later_revision) {
     const auto page = pool_.node().ReadChanges({.namespace_name = namespace_name,
                                                 .after = revision,
@@ -349,10 +395,13 @@ bool TransactionSnapshot::HasSameRows(const std::string& namespace_name, std::st
     if (!page.ok() || std::ranges::any_of(page->changes, ChangesRows)) {
       return false;
     }
-    if (page->changes.empty()) {
-      break;
-    }
     revision = page->revision;
+    // An empty page excludes only acknowledged changes. A listing may also include a decided
+    // transaction that the table's log has not resolved yet (S42).
+    if (page->changes.empty() && revision != later_revision) {
+      return IsReachedByFeed(pool_, namespace_name, later_revision, revision, changes);
+    }
+    changes.insert(changes.end(), page->changes.begin(), page->changes.end());
   }
   return true;
 }

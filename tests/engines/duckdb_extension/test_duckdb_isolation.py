@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from duckdb_process import DuckdbProcess, SqlError
+from harness import wait_until
+from pool_objects import PoolObjects
 
 MOVE_SQL = "BEGIN; DELETE FROM {}; INSERT INTO {} VALUES (1); COMMIT"
 TOTAL_QUERY = "SELECT (SELECT count(*) FROM t) + (SELECT count(*) FROM u)"
@@ -16,6 +18,10 @@ TABLES_SQL = "CREATE TABLE t AS SELECT 1 AS id; CREATE TABLE u (id INT)"
 def create_many_tables(process):
     """A transaction then observes only the tables that it uses."""
     process.run_sql("".join(f"CREATE TABLE other{index} (id INT);" for index in range(64)))
+
+
+def get_log_id(key):
+    return key.split("/")[1]
 
 
 def restore_dropped_table(store, *arguments):
@@ -106,6 +112,48 @@ def test_merge_causes_no_conflict_of_a_reader(attach, options):
     assert reader.run_sql(TOTAL_QUERY) == [[11]]
 
 
+def test_decided_transaction_without_a_resolution_causes_a_conflict(store, attach):
+    """The feed of u lacks the transaction, while the listings of t and u include it."""
+    objects = PoolObjects(store)
+    coordinator = attach("BACKGROUND_MERGES false", "TIMEOUT '120s'")
+    coordinator.run_sql("CREATE TABLE t (id INT)")
+    create_many_tables(coordinator)
+    coordinator_log_ids = {get_log_id(key) for key in objects.list_keys("logs/")}
+    participant = attach("BACKGROUND_MERGES false")
+    participant.run_sql("CREATE TABLE u (id INT)")
+    reader, observer = attach("READ_ONLY"), attach("READ_ONLY")
+    assert reader.run_sql("BEGIN; FROM u") == []
+    coordinator.run_sql("BEGIN; INSERT INTO t VALUES (1); INSERT INTO u VALUES (1)")
+
+    def block_log_writes(log_ids):
+        store.set_fault_rules(
+            {"key_prefix": f"{objects.prefix}/logs/{log_id}/", "methods": ["PUT"], "throttle": 1}
+            for log_id in log_ids
+        )
+
+    def find_logs_with_intent():
+        """Only the intent names a data part in the participant's log."""
+        return {
+            get_log_id(key)
+            for key in objects.list_keys("logs/")
+            if get_log_id(key) not in coordinator_log_ids
+            and b"data/" in objects.read_if_present(key)
+        }
+
+    block_log_writes(coordinator_log_ids)
+    with ThreadPoolExecutor() as executor:
+        commit = executor.submit(coordinator.run_sql, "COMMIT")
+        try:
+            block_log_writes(wait_until(find_logs_with_intent))
+            wait_until(lambda: observer.run_sql("FROM t"))
+            with pytest.raises(SqlError, match='deed_conflict.*the rows of "main.u"'):
+                reader.run_sql("FROM t")
+            assert reader.run_sql(f"ROLLBACK; {TOTAL_QUERY}") == [[2]]
+        finally:
+            store.set_faults()
+        commit.result()
+
+
 def test_rows_are_not_read_with_an_older_definition(attach):
     writer, reader = attach(), attach()
     writer.run_sql("CREATE TABLE t AS SELECT 1 AS euros")
@@ -159,6 +207,17 @@ def test_parts_of_a_table_with_other_columns_are_not_read_or_merged(store, attac
     for sql in ("FROM t", "CHECKPOINT db"):
         with pytest.raises(SqlError, match="of another table"):
             process.run_sql(sql)
+
+
+@pytest.mark.parametrize("constraints", ["", "DEFAULT 3", "NOT NULL"])
+@pytest.mark.parametrize("alter_sql", ["", "ALTER TABLE t ADD other INT"])
+def test_parts_of_a_table_with_fewer_columns_are_not_read(store, attach, constraints, alter_sql):
+    process = attach()
+    process.run_sql("CREATE TABLE t AS SELECT 1 AS id; DROP TABLE t")
+    process.run_sql(f"CREATE TABLE t (id INT, weight INT {constraints}); {alter_sql}")
+    restore_dropped_table(store, "--to", "main.t", "--keep-existing")
+    with pytest.raises(SqlError, match="of another table"):
+        process.run_sql("FROM t")
 
 
 def test_table_without_its_identity_part_names_the_cause(store, attach):
