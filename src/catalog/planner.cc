@@ -251,7 +251,10 @@ class Planner {
       source = copied->second.front();
     }
     if (source == nullptr && mutation.ignore_missing()) {
-      return std::nullopt;
+      const std::string& name = mutation.source_namespace();
+      return operation_.requires_undeleted_sources() && mutation.type() == pb::Mutation::REMOVE
+                 ? CheckNotDeleted(name, drafts_.at(name))
+                 : std::nullopt;
     }
     MaybeRefusal refusal =
         CheckPresent(source, mutation, mutation.source_namespace(), mutation.source_name());

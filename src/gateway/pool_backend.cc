@@ -296,27 +296,17 @@ Task<Result<S3ObjectInfo>> PoolBackend::CopyObject(const S3Request& request, S3C
 
 Task<Result<std::vector<DeleteFailure>>> PoolBackend::DeleteObjects(const S3Request& request,
                                                                     std::vector<std::string> keys) {
-  const PoolClient client = GetClient(request);
-  // The leader accepts the removal of an absent name also in a deleted namespace. That has no
-  // effect, so the request does not depend on this read.
-  const Result<pb::Properties> properties = co_await service_.ReadStoredProperties(
-      request.bucket, service_.GetDeadline(options_.timeout / 10));
-  const bool is_deleted = properties.ok() && properties->is_deleted();
-  // Another call may share a colliding id, so such a request only gets the state that it asks for.
-  if (is_deleted && (client.HasUniqueInvocationId() || !client.HasInvocationId())) {
-    DEED_CO_ASSIGN_OR_RETURN(const auto earlier_outcome,
-                             co_await client.AbortEarlierTries(request.bucket));
-    if (!earlier_outcome) {
-      co_return MakeNoSuchBucketError(request.bucket);
-    }
-  }
   std::vector<Mutation> mutations;
   mutations.reserve(keys.size());
   for (std::string& key : keys) {
     mutations.emplace_back(
         Remove{.namespace_name = request.bucket, .name = std::move(key), .ignore_missing = true});
   }
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await client.Commit(std::move(mutations)));
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                           co_await GetClient(request).Commit(std::move(mutations)));
+  if (outcome.reason == Reason::kNotFound) {  // An absent key causes no refusal.
+    co_return MakeNoSuchBucketError(request.bucket);
+  }
   DEED_CO_RETURN_IF_ERROR(CheckCommitted(outcome));
   co_return std::vector<DeleteFailure>();
 }

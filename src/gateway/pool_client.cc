@@ -287,10 +287,10 @@ Task<Result<Outcome>> PoolClient::CommitForCaller(Transaction transaction) const
   DEED_CO_RETURN_IF_ERROR(CheckAccess());
   transaction.principal = trace_ == nullptr ? "" : trace_->principal;
   const std::map<size_t, std::string> state_namespaces = FindStateNamespaces(transaction.mutations);
-  DEED_CO_ASSIGN_OR_RETURN(
-      Outcome outcome,
-      co_await service_.CommitForCaller(std::move(transaction), caller_, UnresolvedPolicy::kAbort,
-                                        trace_, {.clears_clone_ttls = true}));
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome,
+                           co_await service_.CommitForCaller(
+                               std::move(transaction), caller_, UnresolvedPolicy::kAbort, trace_,
+                               {.clears_clone_ttls = true, .requires_undeleted_sources = true}));
   // An operator has deleted one of them, which says nothing about the request.
   if (outcome.reason == Reason::kNotFound && outcome.mutation_index &&
       state_namespaces.contains(*outcome.mutation_index)) {

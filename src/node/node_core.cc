@@ -291,6 +291,7 @@ Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller,
   encoded.caller = caller;
   encoded.trace = trace;
   encoded.operation.set_clears_clone_ttls(options.clears_clone_ttls);
+  encoded.operation.set_requires_undeleted_sources(options.requires_undeleted_sources);
   SetUploadIdDigests(options.upload_ids, encoded.operation);
   if (!transaction.principal.empty()) {
     DEED_CO_RETURN_IF_ERROR(ValidateName("principal", transaction.principal, kMaxPrincipalBytes));

@@ -4,6 +4,7 @@ import email.utils
 import itertools
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from gateway_client import IF_ABSENT, BucketClient, create_tries, find_texts, get_error
@@ -222,3 +223,38 @@ def test_digest_for_rclone_applies_only_to_its_content(cluster, bucket):
     node.commit(clone | {"upload_id": node.stage(bucket.bucket, {"data": b"2"})}).expect(200)
     response = bucket.request("GET", "changed").expect(200)
     assert (response.body, response.headers.get("x-amz-meta-md5chksum")) == (b"2", None)
+
+
+@pytest.mark.parametrize("agent", ["Botocore/1.40", "aws-sdk-cpp/1.11.833"])
+def test_refused_delete_spares_the_successor_of_its_bucket(cluster, bucket, agent):
+    first_try, second_try = (headers | {"User-Agent": agent} for headers in create_tries())
+    delete_namespace(cluster, bucket.bucket)
+    assert get_error(bucket.request("DELETE", "key", headers=first_try)) == "404 NoSuchBucket"
+    assert bucket.request("DELETE", "key", headers=first_try).status in (204, 404)
+    assert bucket.request("DELETE", "key", headers=second_try).status in (204, 404)
+    bucket.request("PUT").expect(200)
+    bucket.put("key", b"new")
+    response = bucket.request("DELETE", "key", headers=second_try)
+    # An id that may collide gets no earlier answer.
+    assert response.status == (404 if agent.startswith("Botocore") else 503)
+    assert bucket.get("key") == b"new"
+
+
+def test_delete_beside_a_rename_is_executed_or_refused(start_cluster):
+    cluster = start_cluster(2, "--in-memory", "--latency", "s3")
+    bucket = BucketClient(cluster, cluster.nodes[0], "events")
+    keys = [f"key-{index:03}" for index in range(400)]
+    puts = [{"type": "put", "namespace": "events", "name": key, "empty": True} for key in keys]
+    cluster.nodes[0].commit(*puts).expect(200)
+    statuses = {}
+
+    def delete_key(key):
+        statuses[key] = bucket.request("DELETE", key).status
+
+    with ThreadPoolExecutor(8) as executor:
+        results = executor.map(delete_key, keys)
+        wait_until(lambda: statuses)
+        transfer_namespace(cluster, "rename_namespace", "events", "renamed")
+        list(results)
+    assert set(statuses.values()) <= {204, 404}
+    assert cluster.nodes[0].list_names("renamed") == [key for key in keys if statuses[key] == 404]
