@@ -1,6 +1,6 @@
 # A restored process is unsafe if its zonal log falls back to the standard bucket
 
-**Found by** the Spin model of zonal slots, before 0.3.0. Version 0.5.0 turned the fallback off by default, and 0.6.0 made it safe.
+**Open** with `zonal-fallback`. **Found by** the Spin model of zonal slots, before 0.3.0. The default is safe since 0.5.0.
 
 **Symptom.** A server's memory is restored from a snapshot. Its earlier run has acknowledged a segment in two zonal buckets, which
 the restored run cannot reach. After 2 s it writes another segment for that slot to the standard bucket, and acknowledges that too.
@@ -23,20 +23,14 @@ elsewhere. A leader that cannot reach those two must still publish. It sees the 
 
 Versions 0.3 and 0.4 kept the fallback, and their manual forbade restoring such servers. That put availability above a commit.
 
-**Fix.** The fallback is off unless `zonal-fallback` is set (S96). With it, the writer gives up the answer after two buckets: it needs all three, or one and then the standard bucket.
-Its segments have the kind 52, for which readers and sealers need three copies too, and otherwise let the standard bucket decide. Stored segments of format 4 keep the old rule.
-`SCENARIO_UNANIMOUS` of `model/zonal_slot.pml` passes with a restore, the loss of a bucket and the collector.
+**Fix.** The fallback is off unless `zonal-fallback` is set (S96). [zonal-logs.md](../zonal-logs.md#a-safe-default-for-restored-processes) compares the designs.
 
-The first version counted a copy only with the position in its mirror, and stalled while all mirrors rejected writes (`GapIsReportedAlthoughTheMirrorsRejectedWrites`).
+## Intersecting quorums, built and reverted
 
-**Cost.** Only with that setting. These are publish p50 / p99 in ms, from `deed-load-sim SCENARIO`, seed 1.
+For 0.6.0, a writer with the setting needed all three buckets, or one and then the standard bucket, and marked its segments so that readers needed three copies too. That passed the model with a restore,
+and the simulator. Publishes took 38 / 60 ms instead of 34 / 61, and 137 / 281 with one bucket down. The commit "Make the zonal fallback safe for a restored process" has the code.
 
-| Scenario | Without the setting | With it |
-|---|---|---|
-| `zonal` | 34 / 61 | 38 / 60 |
-| `zonal_outage` | 36 / 60 | 137 / 281 |
+It [broke read-only nodes](zonal_fallback_fails_read_only_reader.md) whenever one bucket was slow or down, which is a far more common fault than a restore, so it was reverted.
 
-`double_zonal_outage` has 85 / 295, against 36 / 1,974 before, since the fallback now starts after 200 ms instead of 2 s. Such a leader no longer serves while all three buckets are down.
-While one is down, a load stores the segments that only the other two hold in the standard bucket.
-
-**Tests.** `RestoredFallbackWriterTest` and `WaitsForTheBucketsThatHoldTheSegmentOfItsFirstLife` in `tests/node/zonal_test.cc`. `sim/zonal_slot_scenario.cc` runs both kinds of writer, for the mutants of S96.
+**Tests.** `WaitsForTheBucketsThatHoldTheSegmentOfItsFirstLife` and `LeaderWaitsWhileTwoBucketsAreDownAndKeepsItsLog` in `tests/node/zonal_test.cc`.
+`sim/zonal_slot_scenario.cc` uses the default, and each of five seeds caught the mutant.

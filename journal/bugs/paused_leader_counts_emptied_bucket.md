@@ -19,10 +19,10 @@ At first its clock caught up instead, which no real one does. The store's offset
 
 | Scenario | Publish p50 / p99 in ms, before | After | Per million parts, before | After |
 |---|---|---|---|---|
-| `zonal` | 19 / 34 | 34 / 61 | $1.37 | $1.53 |
-| `zonal_brownout` | 27 / 47 | 54 / 88 | $1.43 | $1.57 |
-| `zonal_outage` | 21 / 39 | 36 / 60 | $0.96 | $1.21 |
-| `zonal_loss` | 21 / 38 | 36 / 59 | $0.96 | $1.11 |
+| `zonal` | 19 / 34 | 52 / 84 | $1.37 | $1.50 |
+| `zonal_brownout` | 27 / 47 | 91 / 140 | $1.43 | $1.54 |
+| `zonal_outage` | 21 / 39 | 57 / 91 | $0.96 | $1.17 |
+| `zonal_loss` | 21 / 38 | 56 / 89 | $0.96 | $1.08 |
 
 A segment needs nine zonal GETs instead of three. The simulated CPU time per part in `zonal` rose from 1.8 to 2.2 ms.
 

@@ -6,5 +6,5 @@
 
 **Cause and fix.** Those of [the paused leader](paused_leader_counts_emptied_bucket.md).
 
-**Test.** `PausedMachineTest.SealerDoesNotCountAnEmptiedBucket`. The script's leader committed without a read of its head, which is no longer possible. It now closes
-its batch before the takeover, and its writes arrive at the same step as before.
+**Test.** `PausedMachineTest.SealerDoesNotCountAnEmptiedBucket`. The script needs an acknowledgement after the fence of the head, which S5 now excludes. It passes if
+that is refused, so only the unit test reaches the sealer's check.

@@ -133,11 +133,8 @@ TimePoint HeadMonitor::GetMinSegmentRoundTime() const {
   return last_segment_round_time_ + latency / kSpacingDivisor;
 }
 
-// A zonal segment needs only a read of the head beside its write (S52).
 bool HeadMonitor::IsSegmentRoundNeeded() const {
-  const SlotTracker& slots = writer_.slots();
-  return slots.HasUnconfirmedSegment() ||
-         (writer_.zonal() != nullptr ? slots.HasNewSegment() : slots.HasNewRepeatedSegment());
+  return writer_.slots().HasUnconfirmedSegment() || writer_.slots().HasNewRepeatedSegment();
 }
 
 // The round that checks a segment also proves the reads that wait, at no further cost.

@@ -24,11 +24,6 @@ void SlotTracker::RecordProof(uint64_t sequence) {
   }
 }
 
-void SlotTracker::RecordCheckedProof(uint64_t sequence) {
-  RecordProof(sequence);
-  GetSlot(sequence).has_mirror_check = true;
-}
-
 void SlotTracker::RecordProvenCopy(uint64_t sequence) {
   DEED_CHECK(sequence < closed_position_);
   if (sequence >= first_sequence_) {
@@ -135,13 +130,8 @@ void SlotTracker::Advance() {
     ++checked_position_;
   }
   while (settled_position_ < std::min(durable_position_, checked_position_)) {
-    const Slot& slot = GetSlot(settled_position_++);
-    // The mirrors show no fence of a repair that could not reach them (S77).
-    settled_head_round_ =
-        std::max(settled_head_round_, slot.has_mirror_check ? slot.first_round : sent_round_ + 1);
-    if (!slot.is_continued) {
-      settled_segments_.push_back(
-          {.head_round = settled_head_round_, .position = settled_position_});
+    if (const Slot& slot = GetSlot(settled_position_++); !slot.is_continued) {
+      settled_segments_.push_back({.head_round = sent_round_ + 1, .position = settled_position_});
     }
   }
   if (HasUnsettledRead()) {

@@ -32,8 +32,6 @@ class SlotTracker {
   void CloseSlot(bool is_continued, uint32_t next_repeat_distance);
   // The slot holds this process's segment (S1).
   void RecordProof(uint64_t sequence);
-  // The same, and the mirrors of the head have shown that the slot was never collected (S52).
-  void RecordCheckedProof(uint64_t sequence);
   // A proven segment holds a copy of the slot's.
   void RecordProvenCopy(uint64_t sequence);
 
@@ -81,7 +79,6 @@ class SlotTracker {
     bool is_continued = false;
     bool is_proven = false;
     bool is_durable = false;
-    bool has_mirror_check = false;
     RoundNumber first_round = 0;  // The first one after the slot was closed.
     RoundNumber read_round = 0;   // The last one that reads the slot.
     RoundNumber empty_round = 0;  // The last one that found it empty.
@@ -114,7 +111,6 @@ class SlotTracker {
   uint64_t checked_position_ = 0;
   uint64_t settled_position_ = 0;  // Durable and checked.
   uint64_t effective_position_ = 0;
-  RoundNumber settled_head_round_ = 0;  // The round that confirms all settled slots.
   std::deque<Conclusion> settled_segments_;
 
   RoundNumber sent_round_ = 0;

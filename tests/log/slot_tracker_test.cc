@@ -125,29 +125,5 @@ TEST_F(SlotTrackerTest, ReadNeedsAHeadReadThatWasSentAfterItsSlotsWereEmpty) {
   EXPECT_GE(tracker_.proven_read_round(), required_round);
 }
 
-TEST_F(SlotTrackerTest, MirrorCheckNeedsAHeadReadThatWasSentAfterTheBatchWasClosed) {
-  SlotTracker tracker;
-  tracker.RecordOpenHead(tracker.StartRound().number, TimePoint());
-  tracker.CloseSlot(/*is_continued=*/false, /*next_repeat_distance=*/0);
-  const SlotTracker::Round round = tracker.StartRound();
-  tracker.RecordCheckedProof(0);
-  tracker.Advance();
-  EXPECT_EQ(tracker.effective_position(), 0);
-  tracker.RecordOpenHead(round.number, TimePoint());
-  tracker.Advance();
-  EXPECT_EQ(tracker.effective_position(), 1);
-}
-
-TEST_F(SlotTrackerTest, MirrorCheckOfTheLastSegmentDoesNotCoverTheRestOfItsRecord) {
-  SlotTracker tracker;
-  tracker.CloseSlot(/*is_continued=*/true, /*next_repeat_distance=*/0);
-  tracker.CloseSlot(/*is_continued=*/false, /*next_repeat_distance=*/0);
-  tracker.RecordOpenHead(tracker.StartRound().number, TimePoint());
-  tracker.RecordCheckedProof(1);
-  tracker.RecordProof(0);
-  tracker.Advance();
-  EXPECT_EQ(tracker.effective_position(), 0);
-}
-
 }  // namespace
 }  // namespace deed

@@ -218,7 +218,7 @@ TEST_F(ZonalTest, LeaderShrinksItsSegmentsIfTheBucketsRejectTheirSize) {
   EXPECT_EQ(Fetch(node, "a"), content);
 }
 
-// Only the writer has the option.
+// Only the writer has the option, as if the others read a log of version 0.4.0.
 TEST_F(ZonalTest, LeaderUsesTheStandardBucketWhileTwoBucketsAreDown) {
   sim::SimNode& first = StartNodeWithFallback("first");
   EXPECT_THAT(Publish(first, "table", "a", "zonal"), IsCommitted());
@@ -469,6 +469,28 @@ TEST_F(UnreachableQuorumTest, PausedLeaderCommitsNothingInAbandonedBuckets) {
             OutcomeKind::kUnresolved);
 }
 
+TEST_F(UnreachableQuorumTest, EarlierBatchIsNotAcknowledgedAfterTheRepair) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  EXPECT_THAT(Publish(node, "table", "a"), IsCommitted());
+  RunFor(100ms);
+  const LogId log = GetLog(node);
+  CutOff(0);
+  CutOff(1);
+  const auto outcome = SpawnFuture(
+      node.tasks(),
+      node.core().Commit({.mutations = {CreatePut(node, "table", "b")}, .timeout = 5s}));
+  RunFor(200ms);
+  node.runtime().PauseMachine();
+  sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
+  ASSERT_TRUE(admin.Run(DisableZonalLogs(admin.pool(), GetDeadline())).ok());
+  ForgetTwoBuckets(admin);
+  ASSERT_TRUE(Repair(admin, /*discards_lost=*/true).ok());
+  cluster_.zonal_buckets().SetFaults({});
+  cluster_.server().SetFaults({{.key_prefix = GetHeadKey(log), .read_error = 1}});
+  node.runtime().Resume();
+  EXPECT_EQ(node.Run(outcome.Take())->kind, OutcomeKind::kUnresolved);
+}
+
 INSTANTIATE_TEST_SUITE_P(Zonal, LostQuorumTest, testing::Bool());
 
 TEST_F(ZonalTest, NodeThatKnowsNoZonalSetTakesOverFromAStalledLeader) {
@@ -667,80 +689,6 @@ TEST_F(RestoredZonalWriterTest, DoesNotCombineCopiesFromBeforeAndAfterADeletion)
   GetBucket(2).SetFaults({{.key_prefix = GetDirectory() + GetHeadKey(log_),
                            .methods = {kPut},
                            .error_before_apply = 1}});
-  EXPECT_EQ(node_.Run(outcome.Take()), WriteOutcome::kEnded);
-}
-
-class RestoredFallbackWriterTest : public RestoredZonalWriterTest {
- protected:
-  RestoredFallbackWriterTest() { RunFor(100ms); }
-
-  Task<WriteOutcome> WriteFirstSlot(ZonalLog& life, std::string metadata) {
-    ObjectBody body{life.GetSegmentKind(), std::move(metadata)};
-    return life.WriteSegment(
-        Attempt::Create(key_, std::move(body), node_.pool().CreateAttemptId()));
-  }
-
-  // The second life reaches only the bucket that has no segment of the first.
-  WriteOutcome WriteSecondSegment() {
-    RunFor(2s);
-    cluster_.server().SetFaults({});
-    CutOff(0);
-    CutOff(1);
-    GetBucket(2).SetFaults({});
-    const WriteOutcome outcome = node_.Run(WriteFirstSlot(later_life_, "second"));
-    RunFor(2s);
-    cluster_.zonal_buckets().SetFaults({});
-    return outcome;
-  }
-
-  std::string ReadFirstSlot() {
-    const Result<ObjectMetadata> object =
-        node_.Run(ReadMetadata(node_.pool(), key_, GetDeadline()));
-    return object.ok() ? object->metadata : object.status().message();
-  }
-
-  const LogId fallback_log_ = CreateLogId(uint64_t{1} << 61, 1);
-  const std::string key_ = ObjectId::ForSegment(fallback_log_, 0).ToKey();
-  ZonalLog earlier_life_{store_.standard(), **store_.GetSet(1), fallback_log_, {true, 2s}};
-  ZonalLog later_life_{store_.standard(), **store_.GetSet(1), fallback_log_, {true, 2s}};
-};
-
-TEST_F(RestoredFallbackWriterTest, FindsTheSegmentThatItsFirstLifeHasAcknowledged) {
-  CutOff(2, {kPut});
-  EXPECT_NE(node_.Run(WriteFirstSlot(earlier_life_, "first")), WriteOutcome::kEnded);
-  EXPECT_EQ(WriteSecondSegment(), WriteOutcome::kEnded);
-  EXPECT_EQ(ReadFirstSlot(), "first");
-}
-
-TEST_F(RestoredFallbackWriterTest, ReaderPrefersItsSegmentToTwoUnacknowledgedCopies) {
-  CutOff(2, {kPut});
-  cluster_.server().SetFaults({{.key_prefix = key_, .methods = {kPut}, .error_before_apply = 1}});
-  const TimePoint deadline = node_.runtime().GetTime() + 5s;
-  EXPECT_FALSE(node_.Run(
-      RunWithDeadline(node_.runtime(), WriteFirstSlot(earlier_life_, "first"), deadline)));
-  EXPECT_EQ(WriteSecondSegment(), WriteOutcome::kUnchecked);
-  CutOff(2);
-  EXPECT_EQ(ReadFirstSlot(), "second");
-}
-
-TEST_F(RestoredFallbackWriterTest, SegmentSurvivesTheLossOfOneOfItsThreeCopies) {
-  EXPECT_EQ(node_.Run(WriteFirstSlot(earlier_life_, "first")), WriteOutcome::kChecked);
-  ASSERT_TRUE(GetBucket(0).objects().Delete(GetDirectory() + key_).ok());
-  EXPECT_EQ(ReadFirstSlot(), "first");
-}
-
-TEST_F(RestoredFallbackWriterTest, WaitsForOneZonalBucket) {
-  EXPECT_EQ(node_.Run(WriteFirstSlot(earlier_life_, "first")), WriteOutcome::kChecked);
-  for (size_t index = 0; index < kZonalBucketCount; ++index) {
-    CutOff(index);
-  }
-  EXPECT_EQ(node_.Run(later_life_.CheckSlot(key_, node_.runtime().GetTime() + 5s)).code(),
-            StatusCode::kUnavailable);
-  TaskScope scope(node_.runtime());
-  const auto outcome = SpawnFuture(scope, WriteFirstSlot(later_life_, "second"));
-  RunFor(1min);
-  ASSERT_FALSE(outcome.IsReady());
-  GetBucket(0).SetFaults({});
   EXPECT_EQ(node_.Run(outcome.Take()), WriteOutcome::kEnded);
 }
 

@@ -78,6 +78,9 @@ with LogDeployment() as deployment, ThreadPoolExecutor() as executor:
     require_setup(has_fence.wait(8), "the successor has fenced no mirror")
     status, outcome = publish.result()
     has_commit.set()
+    if status == 504:  # The leader needs a read of its head after the write, and that is fenced.
+        is_resumed.set()
+        report_findings([], "the leader has acknowledged no segment after the fence of its head")
     require_setup(status == 200, f"the publish on the leader got {status}: {outcome}")
     require_setup(has_seal_failed.wait(5), "the successor has sent no seal")
     time.sleep(0.03)

@@ -1,0 +1,11 @@
+# With `zonal-fallback`, one slow bucket made read-only nodes fail
+
+**Found by** the model-run tester `test-zonal`, in the [intersecting quorums](known_8a_restored_process_with_fallback.md). No release has it.
+
+**Symptom.** `deed ls` with a reader's permissions failed with `permission_denied` if the third bucket answered 50 ms late.
+
+**Cause.** Two copies of such a segment decided nothing, so the reader had to settle the slot by a write to the standard bucket.
+
+**Fix.** That design was reverted. Waiting for the third bucket would help only while it is slow. While it is down, two copies may be unacknowledged, and the other run of the writer may still win the slot.
+
+**Test.** The script. The reverted code has no other.
