@@ -273,7 +273,16 @@ class Restorer {
       if (is_first || processed_count > 0) {
         conflicts_.reset();
       }
-      DEED_CO_ASSIGN_OR_RETURN(parts, co_await SelectAbsentParts(page, std::move(parts)));
+      Result<std::vector<AbsentPart>> selected =
+          co_await SelectAbsentParts(page, std::exchange(parts, {}));
+      // The target's parts may be those of a run whose proof has been stored since the last load.
+      if (selected.code() == StatusCode::kPreconditionFailed && !record_.FindCheckedTarget()) {
+        DEED_CO_RETURN_IF_ERROR(co_await ReloadRecord());
+        if (record_.FindCheckedTarget()) {
+          continue;
+        }
+      }
+      DEED_CO_ASSIGN_OR_RETURN(parts, std::move(selected));
       DEED_CO_RETURN_IF_ERROR(co_await PlanProperties());
       if (!record_.is_registered()) {  // A request that has failed before this stores nothing.
         DEED_CO_RETURN_IF_ERROR(co_await RegisterRun());
