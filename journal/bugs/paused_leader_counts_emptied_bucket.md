@@ -28,3 +28,6 @@ A segment needs nine zonal GETs instead of three. The simulated CPU time per par
 
 **Tests.** `PausedMachineTest` and `DoesNotCombineCopiesFromBeforeAndAfterADeletion` in `tests/node/zonal_test.cc`. The mutants are `identity_check_precedes_request` and
 `old_mirror_check_counts`, also in `model/zonal_slot.pml`.
+
+**A further cost.** In seeds 1 to 6 of `limited_links_paused_shard_leader_with_aligned_ids`, the worst p99 rose from 1,044-1,357 ms to 1,128-1,673 ms, and `other_shard_p99_ratio` went from 1.03-1.15 to 0.99-1.30.
+Those runs compare all fixes of 0.6.0 together, so the additional read is only the probable cause. Both latency marks are now `missed`. The recovery takes at most 2 s, within its mark.

@@ -20,36 +20,32 @@ TEST(ParallelRestoreTest, PrefixesOfADroppedPartitionOfASplitTableDoNotRefuseEac
         [&] { return cluster.GetCounters()["shard.splits"] > 0; }, 1min));
   }
   Transaction inserts;
-  for (int index = 1000; index < 9000; ++index) {
+  for (int index = 100; index < 300; ++index) {
     inserts.mutations.emplace_back(CreatePut(node, "t", fmt::format("p/{}", index)));
   }
   ASSERT_THAT(Commit(node, std::move(inserts)), IsCommitted());
   const Outcome drop = Commit(node, {{Drop{"t", "p/"}}});
   ASSERT_THAT(drop, IsCommitted());
-  std::vector<sim::SimNode*> commands(8);
-  for (size_t index = 0; index < commands.size(); ++index) {
-    commands[index] = &cluster.StartNode(fmt::format("command{}", index), NodeMode::kTransient);
-  }
-  // Some delay lets a restore load the record just before the first commit of another.
-  for (int delay_ms = 0; delay_ms <= 30; delay_ms += 10) {
+  sim::SimNode& command = cluster.StartNode("command", NodeMode::kTransient);
+  // Some of these pauses lie between the load of the record and the check of the target.
+  for (int delay_ms = 3; delay_ms <= 120; delay_ms += 3) {
     const std::string target = fmt::format("u{}", delay_ms);
-    std::vector<Future<Result<RestoreProgress>>> restores;
-    for (int digit = 1; digit <= 8; ++digit) {
+    const auto restore_prefix = [&](sim::SimNode& caller, std::string prefix) {
       const RestoreRequest request{.namespace_name = "t",
                                    .to_namespace = target,
                                    .before = drop.operation_id,
-                                   .prefix = fmt::format("p/{}", digit)};
-      sim::SimNode& command = *commands[digit - 1];
-      restores.push_back(SpawnFuture(
-          command.tasks(),
-          RestoreParts(command.runtime(), command.core(), nullptr, request, kNoDeadline)));
-      cluster.scheduler().RunFor(delay_ms * 1ms);
-    }
-    for (const auto& restore : restores) {
-      ASSERT_TRUE(cluster.scheduler().RunUntil([&] { return restore.IsReady(); }, 1min));
-      ASSERT_TRUE(restore.Get().ok()) << restore.Get().status().message();
-    }
-    EXPECT_EQ(ListNames(node, target).size(), 8000);
+                                   .prefix = std::move(prefix)};
+      return RestoreParts(caller.runtime(), caller.core(), nullptr, request, kNoDeadline);
+    };
+    ASSERT_THAT(Commit(node, {{Drop{target}}}), IsCommitted());  // `node` leads the target.
+    const auto paused = SpawnFuture(command.tasks(), restore_prefix(command, "p/1"));
+    cluster.scheduler().RunFor(delay_ms * 1ms);
+    command.runtime().Pause();
+    ASSERT_TRUE(node.Run(restore_prefix(node, "p/2")).ok());
+    command.runtime().Resume();
+    ASSERT_TRUE(cluster.scheduler().RunUntil([&] { return paused.IsReady(); }, 1min));
+    ASSERT_TRUE(paused.Get().ok()) << paused.Get().status().message();
+    EXPECT_EQ(ListNames(node, target).size(), 200);
   }
 }
 
