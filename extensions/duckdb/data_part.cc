@@ -65,10 +65,16 @@ deed::Remove DataPart::CreateRemoval(const std::string& namespace_name) const {
 }
 
 DataParts SelectDataParts(std::vector<deed::PartInfo> listing) {
+  const auto table_count = std::ranges::count_if(listing, [](const deed::PartInfo& info) {
+    return info.name.starts_with(kIdentityPartPrefix);
+  });
   DataParts parts;
   for (deed::PartInfo& info : listing) {
     if (info.name.starts_with(kDataPartPrefix)) {
-      parts.push_back(std::make_shared<const DataPart>(std::move(info)));
+      DataPart part{.info = std::move(info)};
+      part.has_unknown_table = table_count > 1 && part.info.attributes &&
+                               !part.info.attributes->contains(kTableIdAttribute);
+      parts.push_back(std::make_shared<const DataPart>(std::move(part)));
     }
   }
   return parts;

@@ -38,6 +38,8 @@ struct DataPart {
   deed::PartInfo info;
   deed::Upload upload = {};                    // Set if the part is uncommitted.
   std::shared_ptr<LocalCopy> local_copy = {};  // Set if a later statement may read that upload.
+  // Version 0.5 wrote the part without a table id, and the namespace has parts of several tables.
+  bool has_unknown_table = false;
 };
 
 using DataParts = std::vector<std::shared_ptr<const DataPart>>;

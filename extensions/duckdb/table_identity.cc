@@ -4,6 +4,7 @@
 #include <set>
 
 #include "duckdb/common/crypto/md5.hpp"
+#include "duckdb/common/type_visitor.hpp"
 
 namespace duckdb::deedstore {
 namespace {
@@ -30,6 +31,23 @@ bool HasSameColumns(const deed::PartInfo& identity_part, const TableDefinition& 
   return definition.created_column_count &&
          GetAttribute(identity_part, kColumnDigestAttribute) ==
              ComputeColumnDigest(definition, *definition.created_column_count);
+}
+
+// Replaces the types that a Parquet file does not distinguish with one of them.
+LogicalType NormalizeFileType(const LogicalType& type) {
+  return TypeVisitor::VisitReplace(type, [](const LogicalType& nested_type) -> LogicalType {
+    switch (nested_type.id()) {
+      case LogicalTypeId::ARRAY:
+        return LogicalType::LIST(ArrayType::GetChildType(nested_type));
+      case LogicalTypeId::TIMESTAMP_SEC:
+      case LogicalTypeId::TIMESTAMP_MS:
+        return LogicalType::TIMESTAMP;
+      case LogicalTypeId::VARCHAR:
+        return LogicalType::VARCHAR;  // Without the alias JSON.
+      default:
+        return nested_type;
+    }
+  });
 }
 
 [[noreturn]] void ThrowForeignPart(const deed::PartInfo& part, const TableDefinition& definition) {
@@ -69,15 +87,37 @@ void CheckIdentity(const std::vector<deed::PartInfo>& listing, const TableDefini
     if (!part.name.starts_with(kIdentityPartPrefix)) {
       continue;
     }
-    if (part.name != own_name && !HasSameColumns(part, definition)) {
+    if (part.name == own_name || HasSameColumns(part, definition)) {
+      identity_names.insert(part.name);
+    } else if (definition.created_column_count ||
+               !GetAttribute(part, kColumnDigestAttribute).empty()) {
       ThrowForeignPart(part, definition);
     }
-    identity_names.insert(part.name);
   }
   for (const deed::PartInfo& part : listing) {
     // The parts of version 0.5 lack this attribute.
     const std::string table_id = GetAttribute(part, kTableIdAttribute);
     if (!table_id.empty() && !identity_names.contains(kIdentityPartPrefix + table_id)) {
+      ThrowForeignPart(part, definition);
+    }
+  }
+}
+
+void CheckFileColumns(const deed::PartInfo& part, const child_list_t<LogicalType>& file_columns,
+                      const TableDefinition& definition) {
+  if (file_columns.size() > definition.columns.size()) {
+    ThrowForeignPart(part, definition);
+  }
+  for (size_t index = 0; index < definition.columns.size(); ++index) {
+    const Column& column = definition.columns[index];
+    const bool is_valid =
+        index < file_columns.size()
+            ? file_columns[index].first == column.stored_name &&
+                  NormalizeFileType(file_columns[index].second) ==
+                      NormalizeFileType(GetStoredType(column.type))
+            : column.is_nullable && (!column.default_sql || *column.default_sql == "NULL" ||
+                                     !column.initial_value.IsNull());
+    if (!is_valid) {
       ThrowForeignPart(part, definition);
     }
   }

@@ -14,6 +14,7 @@
 #include "extensions/duckdb/column_bounds.h"
 #include "extensions/duckdb/part_file_system.h"
 #include "extensions/duckdb/scan_output.h"
+#include "extensions/duckdb/table_identity.h"
 
 namespace duckdb::deedstore {
 namespace {
@@ -90,7 +91,8 @@ class PartFileReader : public MultiFileReader {
       PartFile file{.part = parts[index], .index_in_table = index};
       const bool may_match = std::ranges::all_of(filters.filters, [&](const auto& filter) {
         const column_t column = column_ids[filter.first];
-        return IsVirtualColumn(column) ||
+        // The bounds in a part of another table may be those of other columns.
+        return IsVirtualColumn(column) || file.part->has_unknown_table ||
                MayMatchFilter(file.part->GetAttributes(), column, types[column], *filter.second);
       });
       if (!may_match) {
@@ -113,6 +115,13 @@ class PartFileReader : public MultiFileReader {
                     const vector<MultiFileColumnDefinition>& columns,
                     const vector<ColumnIndex>& column_ids, ClientContext& context,
                     optional_ptr<MultiFileReaderGlobalState> state) override {
+    if (const auto part = GetPartFile(data.reader->file).part; part->has_unknown_table) {
+      child_list_t<LogicalType> file_columns;
+      for (const MultiFileColumnDefinition& column : data.reader->GetColumns()) {
+        file_columns.emplace_back(column.name, column.type);
+      }
+      CheckFileColumns(part->info, file_columns, *GetScanInfo().source().definition);
+    }
     // This is the value of the virtual column of the part's index, which must not depend on the
     // filters.
     data.reader->file_list_idx = GetPartFile(data.reader->file).index_in_table;
