@@ -78,9 +78,11 @@ void BackupOracle::CheckImportedFiles(PoolContent pool, bool is_complete) {
 void BackupOracle::CheckImportMarkers(PoolContent backup) {
   for (const std::string database : kDatabases) {
     const size_t file_count = CollectImportedFiles(backup, database).size();
+    NamespaceContent& markers = backup[std::string(kMarkerNamespaces.front())];
+    // A recovery adds this marker to a table that an update has exchanged. It stands for no part.
+    std::erase_if(markers, [](const auto& entry) { return IsTableMarker(entry.first); });
     const size_t marker_count =
-        CountNamesWithPrefix(backup[std::string(kMarkerNamespaces.front())],
-                             GetImportMarkerPrefix(database + kImportSuffix));
+        CountNamesWithPrefix(markers, GetImportMarkerPrefix(database + kImportSuffix));
     reporter_.Check(marker_count == file_count,
                     "S104: the backup of database {} has {} markers for {} imported parts",
                     database, marker_count, file_count);
