@@ -13,8 +13,8 @@ readonly BUILD_PACKAGES=(
 )
 readonly PACKAGING_PACKAGES=(dpkg-dev file patchelf python3-pip python3-setuptools python3-wheel)
 readonly TEST_PACKAGES=(
-  awscli curl g++ gcc iproute2 jq nftables openssl python3-pytest python3-pytest-xdist
-  openapi-specification procps python3-jsonschema python3-yaml spin
+  awscli curl g++ gcc iproute2 jq nftables openssl python3-pytest python3-pytest-timeout
+  python3-pytest-xdist openapi-specification procps python3-jsonschema python3-yaml spin
   "${PACKAGING_PACKAGES[@]}" git python3-venv systemd
 )
 readonly CEPH_PACKAGES=(ceph-mon ceph-osd radosgw)

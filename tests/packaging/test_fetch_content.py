@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 from commands import (
+    COMMAND_TIMEOUT_S,
     EXAMPLE_OUTPUT,
     configure_project,
     create_git_repository,
@@ -28,6 +29,7 @@ def project(tmp_path):
     return directory
 
 
+@pytest.mark.timeout(COMMAND_TIMEOUT_S)
 def test_builds_only_the_library(project, cluster, namespace):
     unneeded_packages = ("CLI11", "GTest", "LibArchive", "mimalloc")
     options = [f"-DCMAKE_DISABLE_FIND_PACKAGE_{name}=ON" for name in unneeded_packages]
