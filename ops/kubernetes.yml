@@ -7,9 +7,10 @@ data:
   deed.toml: |
     pool = "s3://my-bucket/pool"
     region = "us-east-1"
-    # In an IPv6 cluster, replace 0.0.0.0 with [::].
+    # If the pods' primary address is IPv6, replace 0.0.0.0 with [::].
     listen = "0.0.0.0:9100"
     peer-listen = "0.0.0.0:9101"
+    health-listen = "0.0.0.0:9102"  # An overloaded node delays new connections to the API.
     token-file = "/etc/deedstore/secret/token"
     shutdown-delay = 10  # Seconds; longer than the service needs to remove the pod.
 ---
@@ -79,12 +80,15 @@ spec:
             - node
             - --config=/etc/deedstore/config/deed.toml
             - --server-id=$(POD_NAME).$(POD_NAMESPACE)
+            - --peer-advertise=$(POD_IP)
             - --memory-limit=$(MEMORY_LIMIT)
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: POD_NAMESPACE
               valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
+            - name: POD_IP
+              valueFrom: {fieldRef: {fieldPath: status.podIP}}
             - name: MEMORY_LIMIT  # All budgets follow from it. Without it, they stop at 2Gi.
               valueFrom: {resourceFieldRef: {resource: limits.memory}}
           envFrom:
@@ -92,16 +96,18 @@ spec:
           ports:
             - {name: api, containerPort: 9100}
             - {name: peer, containerPort: 9101}
+            - {name: health, containerPort: 9102}
           readinessProbe:
-            httpGet: {path: /healthz, port: api}
+            httpGet: {path: /healthz, port: health}
             periodSeconds: 2
+            timeoutSeconds: 2
           # /healthz also fails while the store denies access, which a restart cannot fix.
           startupProbe:
-            tcpSocket: {port: api}
+            tcpSocket: {port: health}
             periodSeconds: 2
             failureThreshold: 150
           livenessProbe:
-            tcpSocket: {port: api}
+            tcpSocket: {port: health}
           resources:
             # No CPU limit: a throttled node delays every table that it leads.
             requests: {cpu: "1", memory: 2Gi}

@@ -24,6 +24,7 @@ constexpr std::chrono::seconds kShutdownTimeout{30};
 
 struct NodeArguments {
   std::string listen_address = "127.0.0.1:9100";
+  std::string health_listen_address;
   std::string peer_listen;
   std::string peer_advertise;
   std::string zone;
@@ -39,7 +40,8 @@ Result<ApiServerOptions> GetServerOptions(const NodeArguments& arguments,
                                           const NodeCredentials& credentials,
                                           const MemoryPlan& memory) {
   ApiServerOptions server{.http = {.listen_address = arguments.listen_address},
-                          .access = credentials.access};
+                          .access = credentials.access,
+                          .health_listen_address = arguments.health_listen_address};
   // Leaves half of the node's buffer to publishes, whatever clients have staged.
   server.uploads.max_bytes = memory.buffer_limit_bytes / 2;
   server.uploads.min_counted_bytes = 4096;  // Twice the overhead of a part of ten files.
@@ -165,6 +167,9 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
                 {"server_id", status.server_id},
                 {"peer_address", status.peer_address},
                 {"pid", getpid()}};
+  if (!arguments.health_listen_address.empty()) {
+    ready["health_url"] = server->GetHealthUrl();
+  }
   std::unique_ptr<Gateway> gateway;
   if (has_gateway) {
     DEED_ASSIGN_OR_RETURN(gateway, StartGateway(*node, arguments.gateway, server_options));
@@ -196,6 +201,8 @@ void AddNodeCommand(Program& program) {
   AddTextOption(command, "--listen", arguments->listen_address, "HOST:PORT",
                 "API address; port 0 is any free port")
       ->capture_default_str();
+  AddTextOption(command, "--health-listen", arguments->health_listen_address, "HOST:PORT",
+                "Further address for /healthz, which accepts connections during an overload");
   AddTextOption(command, "--peer-listen", arguments->peer_listen, "HOST:PORT",
                 "Address for other nodes (default: the private address that leads to the store, "
                 "else loopback)");

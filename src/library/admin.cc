@@ -25,6 +25,7 @@ constexpr std::chrono::milliseconds kActorInterval{200};
 
 Result<std::unique_ptr<EmbeddedNode>> OpenNode(NodeOptions options, NodeMode mode) {
   options.mode = mode;
+  options.cache_directory.clear();  // Its lock belongs to the node that reads files.
   DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> node, Node::Open(options));
   return std::unique_ptr<EmbeddedNode>(static_cast<EmbeddedNode*>(node.release()));
 }

@@ -25,6 +25,17 @@ void ApplyCgroupLimits(const std::string& mount_directory, std::string cgroup_pa
   }
 }
 
+// In version 1, this also covers the ancestors that a container cannot see.
+void ApplyHierarchicalLimit(const std::string& directory, uint64_t& limit_bytes) {
+  std::ifstream statistics(directory + "/memory.stat");
+  std::string name;
+  for (uint64_t value = 0; statistics >> name >> value;) {
+    if (name == "hierarchical_memory_limit") {
+      limit_bytes = std::min(limit_bytes, value);
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<uint64_t> ReadCgroupMemoryLimit(const std::string& root_directory) {
@@ -41,6 +52,7 @@ std::optional<uint64_t> ReadCgroupMemoryLimit(const std::string& root_directory)
       ApplyCgroupLimits(mount_directory, path, {"memory.max", "memory.high"}, limit_bytes);
     } else if (controllers == "memory") {
       ApplyCgroupLimits(mount_directory + "/memory", path, {"memory.limit_in_bytes"}, limit_bytes);
+      ApplyHierarchicalLimit(mount_directory + "/memory", limit_bytes);
     }
   }
   return limit_bytes < kUnlimitedBytes ? std::optional(limit_bytes) : std::nullopt;

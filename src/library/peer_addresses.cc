@@ -1,6 +1,7 @@
 #include "library/peer_addresses.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/errors.h"
@@ -36,7 +37,8 @@ Result<std::string> SelectAdvertisedHost(const NodeOptions& options) {
   }
   DEED_ASSIGN_OR_RETURN(const auto addresses, FindAddressesThatReachStore(options.store));
   for (const std::string& address : addresses) {
-    if (!IsLoopbackHost(address) && (listen->host == "::" || !address.contains(':'))) {
+    if (!IsLoopbackHost(address) && !IsLinkLocalAddress(address) &&
+        (listen->host == "::" || !address.contains(':'))) {
       return FormatHostPort({.host = address, .port = 0});
     }
   }
@@ -69,7 +71,11 @@ Result<std::string> SelectListenHost(const NodeOptions& options) {
 
 }  // namespace
 
-Result<PeerAddresses> SelectPeerAddresses(const NodeOptions& options) {
+Result<PeerAddresses> SelectPeerAddresses(NodeOptions options) {
+  // Kubernetes states the IPv6 address of a pod without brackets.
+  if (std::string host = '[' + options.peer_advertise + ']'; ParseHostPort(host, 0).ok()) {
+    options.peer_advertise = std::move(host);
+  }
   if (!options.peer_listen.empty()) {
     DEED_ASSIGN_OR_RETURN(const std::string advertise, SelectAdvertisedHost(options));
     return PeerAddresses{options.peer_listen, advertise};

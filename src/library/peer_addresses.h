@@ -15,6 +15,6 @@ struct PeerAddresses {
 
 // Applies the defaults of NodeOptions::peer_listen and peer_advertise. Blocks while it resolves the
 // store's name.
-Result<PeerAddresses> SelectPeerAddresses(const NodeOptions& options);
+Result<PeerAddresses> SelectPeerAddresses(NodeOptions options);
 
 }  // namespace deed

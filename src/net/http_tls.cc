@@ -3,8 +3,11 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cstdlib>
 #include <ctime>
 #include <system_error>
 #include <utility>
@@ -14,6 +17,11 @@
 
 namespace deed {
 namespace {
+
+// Those of Fedora and RHEL, of SUSE, and of Arch Linux and Gentoo.
+constexpr std::array kTrustBundlePaths = {"/etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem",
+                                          "/etc/ssl/ca-bundle.pem",
+                                          "/etc/ssl/certs/ca-certificates.crt"};
 
 Status MakeLoadError(std::string_view content, const std::string& path) {
   const auto code = ERR_get_error();
@@ -26,6 +34,23 @@ Status MakeLoadError(std::string_view content, const std::string& path) {
                                           : "malformed file");
 }
 
+// The tarball bundles Debian's OpenSSL, whose default directory other distributions lack.
+bool LoadSystemTrustAnchors(SSL_CTX* context) {
+  // NOLINTBEGIN(concurrency-mt-unsafe): OpenSSL reads the same variables.
+  const bool has_default_anchors = std::getenv(X509_get_default_cert_file_env()) != nullptr ||
+                                   std::getenv(X509_get_default_cert_dir_env()) != nullptr ||
+                                   access(X509_get_default_cert_area(), F_OK) == 0;
+  // NOLINTEND(concurrency-mt-unsafe)
+  if (!has_default_anchors) {
+    for (const char* path : kTrustBundlePaths) {
+      if (access(path, R_OK) == 0) {
+        return SSL_CTX_load_verify_file(context, path) == 1;
+      }
+    }
+  }
+  return SSL_CTX_set_default_verify_paths(context) == 1;
+}
+
 // OpenSSL invalidates the session of a connection that ends without a TLS shutdown.
 TlsSession CopySession(const SSL_SESSION* session) {
   return {SSL_SESSION_dup(session), SSL_SESSION_free};
@@ -36,8 +61,8 @@ TlsSession CopySession(const SSL_SESSION* session) {
 Result<TlsContext> CreateVerifyingContext(const std::string& ca_file) {
   TlsContext context = CreateTlsContext();
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
-  if ((ca_file.empty() ? SSL_CTX_set_default_verify_paths(context.get())
-                       : SSL_CTX_load_verify_file(context.get(), ca_file.c_str())) != 1) {
+  if (ca_file.empty() ? !LoadSystemTrustAnchors(context.get())
+                      : SSL_CTX_load_verify_file(context.get(), ca_file.c_str()) != 1) {
     return MakeError(StatusCode::kMisconfigured, "cannot load PEM certificates from ca_file {}",
                      QuoteText(ca_file));
   }

@@ -34,6 +34,14 @@ bool IsPrivateAddress(const std::string& ip_address) {
   });
 }
 
+bool IsLinkLocalAddress(const std::string& ip_address) {
+  error_code error;
+  const ip::address address = ip::make_address(ip_address, error);
+  return !error && (address.is_v6() ? address.to_v6().is_link_local()
+                                    : ip::network_v4(address.to_v4(), 32)
+                                          .is_subnet_of(ip::make_network_v4("169.254.0.0/16")));
+}
+
 Result<std::vector<std::string>> FindSourceAddresses(const HostPort& destination) {
   DEED_ASSIGN_OR_RETURN(std::vector<Endpoint> endpoints, ResolveAddress(destination));
   std::vector<std::string> sources;

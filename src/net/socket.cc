@@ -2,63 +2,17 @@
 
 #include <linux/sockios.h>
 #include <poll.h>
-#include <pthread.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <mutex>
 #include <system_error>
-#include <unordered_set>
 
-#include "base/standard_descriptors.h"
+#include "runtime/fork_descriptors.h"
 
 namespace deed {
 namespace {
-
-// The descriptors of all Sockets. A copy in a forked child would keep the parent's ports bound and
-// its connections open after the parent has closed them or has ended.
-class SocketRegistry {
- public:
-  static SocketRegistry& GetInstance() {
-    // Never destroyed, because a node may run while the host program exits.
-    static auto* const kInstance = new SocketRegistry();
-    return *kInstance;
-  }
-
-  // `create_descriptor` must not block. Returns its descriptor, or its errno value.
-  template <typename CreateDescriptor>
-  std::expected<int, int> OpenDescriptor(CreateDescriptor create_descriptor) {
-    const std::scoped_lock lock(mutex_);
-    const int descriptor = MoveAboveStandardDescriptors(create_descriptor());
-    if (descriptor < 0) {
-      return std::unexpected(errno);
-    }
-    descriptors_.insert(descriptor);
-    return descriptor;
-  }
-
-  void CloseDescriptor(int descriptor) {
-    const std::scoped_lock lock(mutex_);
-    descriptors_.erase(descriptor);
-    close(descriptor);
-  }
-
- private:
-  SocketRegistry() {
-    pthread_atfork([] { GetInstance().mutex_.lock(); }, [] { GetInstance().mutex_.unlock(); },
-                   [] {
-                     SocketRegistry& registry = GetInstance();
-                     std::ranges::for_each(registry.descriptors_, close);
-                     registry.descriptors_.clear();
-                     registry.mutex_.unlock();
-                   });
-  }
-
-  std::mutex mutex_;  // Held during fork(), so that `descriptors_` is exact in the child.
-  std::unordered_set<int> descriptors_;
-};
 
 Endpoint GetEndpoint(int descriptor, decltype(&getsockname) get_name) {
   Endpoint endpoint;
@@ -91,7 +45,7 @@ Status MakeSocketError(int error_number) {
 }
 
 Result<Socket> Socket::Open(const Endpoint& endpoint) {
-  const std::expected<int, int> descriptor = SocketRegistry::GetInstance().OpenDescriptor([&] {
+  const std::expected<int, int> descriptor = OpenUninheritedDescriptor([&] {
     return socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   });
   if (!descriptor) {
@@ -102,12 +56,12 @@ Result<Socket> Socket::Open(const Endpoint& endpoint) {
 
 Socket::~Socket() {
   if (descriptor_ >= 0) {
-    SocketRegistry::GetInstance().CloseDescriptor(descriptor_);
+    CloseUninheritedDescriptor(descriptor_);
   }
 }
 
 std::expected<Socket, int> Socket::AcceptConnection() const {
-  const std::expected<int, int> descriptor = SocketRegistry::GetInstance().OpenDescriptor(
+  const std::expected<int, int> descriptor = OpenUninheritedDescriptor(
       [this] { return accept4(descriptor_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });
   if (!descriptor) {
     return std::unexpected(descriptor.error());

@@ -26,6 +26,8 @@ constexpr int kMaxRejectionCount = 16;
 constexpr uint64_t kRoundsPerLifecycleCheck = 10;
 // Finds a defect again even if only one of several proxies has it.
 constexpr int kMaxConfirmationCount = 16;
+// Below the collector's probe_lifetime. A check that fails later may have lost its key to a sweep.
+constexpr Duration kMaxProbeKeyAge = 4min;
 
 // Doubles `timeout` if it passes.
 Task<Result<VersionToken>> TransmitProbe(PoolAccess& pool, const Attempt& attempt,
@@ -272,13 +274,19 @@ Status MakeAcceptedWriteDefect(const Attempt& false_write) {
 }
 
 Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline) {
-  ProbeObjects objects(pool);
-  ConsistencyCheck check(pool, objects.CreateKey(), deadline);
-  const Status status = co_await RunInParallel(pool.runtime, 2, 2, [&](size_t index) {
-    return index == 0 ? check.Run() : CheckChecksums(pool, objects, deadline);
-  });
-  if (pool.runtime.GetTime() < deadline) {
-    std::ignore = co_await objects.DeleteAll();
+  Status status;
+  for (bool has_verdict = false; !has_verdict;) {
+    const TimePoint start_time = pool.runtime.GetTime();
+    ProbeObjects objects(pool);
+    ConsistencyCheck check(pool, objects.CreateKey(), deadline);
+    status = co_await RunInParallel(pool.runtime, 2, 2, [&](size_t index) {
+      return index == 0 ? check.Run() : CheckChecksums(pool, objects, deadline);
+    });
+    has_verdict = status.code() != StatusCode::kMisconfigured ||
+                  pool.runtime.GetTime() - start_time < kMaxProbeKeyAge;
+    if (pool.runtime.GetTime() < deadline) {
+      std::ignore = co_await objects.DeleteAll();
+    }
   }
   co_return DescribeUndecidedCheck("conditions and reads are consistent", status);
 }

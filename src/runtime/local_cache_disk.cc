@@ -11,6 +11,7 @@
 #include <cerrno>
 #include <climits>
 #include <csignal>
+#include <expected>
 #include <filesystem>
 #include <system_error>
 #include <thread>
@@ -19,6 +20,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "runtime/fork_descriptors.h"
 #include "runtime/runtime.h"
 #include "runtime/worker_pool.h"
 
@@ -102,10 +104,12 @@ class LocalCacheDisk final : public CacheDisk {
     if (directory_ == nullptr) {
       return MakeDiskError("open", path_);
     }
-    if (flock(dirfd(directory_), LOCK_EX | LOCK_NB) == 0) {
+    lock_descriptor_ = OpenUninheritedDescriptor(
+        [&] { return openat(dirfd(directory_), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC); });
+    if (lock_descriptor_ && flock(*lock_descriptor_, LOCK_EX | LOCK_NB) == 0) {
       return {};
     }
-    const int error_number = errno;
+    const int error_number = lock_descriptor_ ? errno : lock_descriptor_.error();
     Unlock();
     return error_number == EWOULDBLOCK
                ? MakeError(StatusCode::kUnavailable, "another node uses {}", path_)
@@ -161,16 +165,20 @@ class LocalCacheDisk final : public CacheDisk {
            locked.st_ino == current.st_ino;
   }
 
-  // Closing does not suffice, since a forked child shares the lock.
   void Unlock() {
+    if (lock_descriptor_) {
+      // Closing does not suffice, since a child of posix_spawn shares the lock until its exec.
+      flock(*lock_descriptor_, LOCK_UN);
+      CloseUninheritedDescriptor(*std::exchange(lock_descriptor_, std::unexpected(EBADF)));
+    }
     if (directory_ != nullptr) {
-      flock(dirfd(directory_), LOCK_UN);
       closedir(std::exchange(directory_, nullptr));
     }
   }
 
   const std::string path_;
   DIR* directory_ = nullptr;
+  std::expected<int, int> lock_descriptor_ = std::unexpected(EBADF);
 };
 
 class DiskThreads {

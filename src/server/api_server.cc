@@ -38,7 +38,9 @@ Result<std::unique_ptr<ApiServer>> ApiServer::Start(const ServerHost& host,
     if (const auto& certificate = server->http_server_->certificate()) {
       server->context_->certificate_expiry_time_ms = certificate->expiry_time_ms;
     }
-    return Status();
+    return options.health_listen_address.empty()
+               ? Status()
+               : server->StartHealthServer(options.health_listen_address);
   };
   DEED_RETURN_IF_ERROR(host.loop.Invoke(start_on_loop));
   return server;
@@ -48,9 +50,25 @@ ApiServer::ApiServer(EventLoop& loop) : loop_(loop) {}
 
 ApiServer::~ApiServer() {
   loop_.Invoke([this] {
+    health_server_.reset();
+    health_clients_.reset();
     http_server_.reset();
     context_.reset();
   });
+}
+
+Status ApiServer::StartHealthServer(const std::string& listen_address) {
+  constexpr size_t kMaxConnectionCount = 64;
+  constexpr uint64_t kHeadLimitBytes = 1 << 20;
+  health_clients_ = std::make_unique<ClientRegistry>(
+      loop_, std::make_shared<MemoryBudget>(kHeadLimitBytes, loop_.CreateHandle()));
+  DEED_ASSIGN_OR_RETURN(
+      health_server_,
+      HttpServer::StartOnLoop(
+          loop_, *health_clients_,
+          {.listen_address = listen_address, .max_connection_count = kMaxConnectionCount},
+          std::bind_front(&ApiServer::HandleHealthExchange, this)));
+  return Status();
 }
 
 void ApiServer::SetCredentials(PolicyPointer access,
@@ -85,6 +103,14 @@ Task<> ApiServer::HandleExchange(HttpExchange& exchange) {
     trace.operation_id = request.operation_id;
     context_->rate_limiter.RecordTransfer(*request.scope, trace.transferred_bytes);
     context_->monitor.RecordHttpRequest(trace, exchange.GetRequest());
+  }
+}
+
+Task<> ApiServer::HandleHealthExchange(HttpExchange& exchange) {
+  if (exchange.GetRequest().target == "/healthz") {
+    co_await HandleExchange(exchange);
+  } else {
+    std::ignore = co_await exchange.Respond({.status = 404});
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/log_throttle.h"
 #include "library/server_host.h"
+#include "net/client_registry.h"
 #include "net/http_server.h"
 #include "server/access_policy.h"
 #include "server/upload_registry.h"
@@ -20,6 +21,7 @@ struct ApiServerOptions {
   // It must require a token unless the listener is on loopback.
   PolicyPointer access = std::make_shared<AccessPolicy>();
   UploadLimits uploads;
+  std::string health_listen_address;  // If set, it serves only /healthz, with plain HTTP.
 };
 
 // Fails if the options would expose an API without a token, or name unusable TLS files.
@@ -36,6 +38,8 @@ class ApiServer {
   // Returns HOST:PORT with the bound port.
   const std::string& GetAddress() const { return http_server_->GetAddress(); }
   std::string GetUrl() const { return http_server_->GetUrl(); }
+  // Requires a health_listen_address.
+  std::string GetHealthUrl() const { return health_server_->GetUrl(); }
 
   // Applies `access` to new requests, and `certificate`, if it is set, to new connections.
   void SetCredentials(PolicyPointer access, const std::optional<ServerCertificate>& certificate);
@@ -51,7 +55,9 @@ class ApiServer {
  private:
   explicit ApiServer(EventLoop& loop);
 
+  Status StartHealthServer(const std::string& listen_address);
   Task<> HandleExchange(HttpExchange& exchange);
+  Task<> HandleHealthExchange(HttpExchange& exchange);
   Task<Status> AdmitRequest(ApiRequest& request);
   Task<Status> DenyRequest(ApiRequest& request, const Status& error, int http_status);
 
@@ -61,6 +67,9 @@ class ApiServer {
   LogThrottle denial_warnings_;
   std::unique_ptr<ApiContext> context_;
   std::unique_ptr<HttpServer> http_server_;
+  // Apart from the API's clients, whose connections wait while the node is overloaded.
+  std::unique_ptr<ClientRegistry> health_clients_;
+  std::unique_ptr<HttpServer> health_server_;
 };
 
 }  // namespace deed

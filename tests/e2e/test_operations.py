@@ -7,7 +7,8 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import create_files, create_operation_id, run_deed, send_request, wait_until
+import pytest
+from harness import create_files, create_operation_id, run_deed, run_node, send_request, wait_until
 
 
 def get_fleet(cluster, exit_code=0):
@@ -53,6 +54,25 @@ def test_node_serves_requests_during_the_shutdown_delay(start_cluster):
     wait_until(lambda: not node.is_ready())
     assert node.publish("t", "part", {"f": b"1"}).expect(200).headers["Connection"] == "close"
     node.kill(signal.SIGTERM)  # A second signal ends it at once.
+
+
+def test_health_listener_serves_only_the_health_check(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory")
+    options = ("--dir", cluster.directory, "--server-id", "probed", "--listen", "127.0.0.1:0")
+    with run_node(tmp_path / "node.log", *options, "--health-listen", "127.0.0.1:0") as node:
+        send_request(node.description["health_url"], "GET", "/healthz").expect(200)
+        for path in ("/v1/status", "/v1/namespaces", "/metrics"):
+            node.request("GET", path).expect(200)
+            send_request(node.description["health_url"], "GET", path).expect(404)
+
+
+@pytest.mark.parametrize("address", ["::1", "[::1]"])
+def test_advertised_ipv6_address_needs_no_brackets(start_cluster, tmp_path, address):
+    cluster = start_cluster(1, "--in-memory")
+    options = ("--dir", cluster.directory, "--server-id", "pod", "--listen", "127.0.0.1:0")
+    options += ("--peer-listen", "127.0.0.1:0", "--peer-advertise", address)
+    with run_node(tmp_path / "node.log", *options) as node:
+        assert node.description["peer_address"].startswith("[::1]:")
 
 
 def test_rolling_restart_fails_no_request_of_a_client_without_retries(start_cluster):

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <filesystem>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -170,6 +171,14 @@ TEST_F(EmbeddingTest, ForkedChildHasNoSocketOfTheNode) {
   Publish(*node, "first", GenerateFiles({10}));
   EXPECT_EQ(CountInheritedSockets(), initial_socket_count);
   Publish(*node, "second", GenerateFiles({10}));
+}
+
+TEST_F(EmbeddingTest, AdminLeavesTheCacheDirectoryToTheNode) {
+  const auto node = OpenNode();
+  options_.cache_directory = testing::TempDir() + "admin-cache-" + std::to_string(getpid());
+  const std::unique_ptr<Admin> admin = *Admin::Open(options_);
+  ASSERT_EQ(admin->RunCollector({}).status().message(), "");
+  EXPECT_EQ(std::filesystem::remove_all(options_.cache_directory), 0);
 }
 
 TEST_F(EmbeddingTest, ForkedChildGetsErrorsAndLeavesTheParentIntact) {

@@ -38,6 +38,11 @@ TEST(CgroupMemoryTest, FindsTheLeastLimitOfEitherVersion) {
   EXPECT_EQ(ReadLimitOfFiles({{"/proc/self/cgroup", "5:cpu:/other\n4:memory:/docker/id\n0::/"},
                               {"/sys/fs/cgroup/memory/memory.limit_in_bytes", "6000"}}),
             6000);
+  EXPECT_EQ(ReadLimitOfFiles({{"/proc/self/cgroup", "4:memory:/task/container"},
+                              {"/sys/fs/cgroup/memory/memory.limit_in_bytes", "9000"},
+                              {"/sys/fs/cgroup/memory/memory.stat",
+                               "cache 1\nhierarchical_memory_limit 4000\ntotal_rss 2"}}),
+            4000);
   EXPECT_EQ(
       ReadLimitOfFiles({{"/proc/self/cgroup", "4:memory:/"},
                         {"/sys/fs/cgroup/memory/memory.limit_in_bytes", "9223372036854771712"}}),

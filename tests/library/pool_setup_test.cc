@@ -35,6 +35,11 @@ class DefectiveStore final : public ObjectStore {
     if (!write_error.ok()) {
       co_return write_error;
     }
+    if (request.if_match && std::exchange(loses_probes_in_outage, false)) {
+      co_await Sleep(*runtime, 6min);
+      std::vector<std::string> keys = {request.key};
+      EXPECT_TRUE((co_await store_.Delete(std::move(keys), kNoDeadline)).ok());
+    }
     const Result<StoredObject> current = server_.objects().Get(request.key);
     if (request.if_match && current.ok() &&
         (ignores_version || (checks_version_early && current->etag == request.if_match->value))) {
@@ -88,6 +93,7 @@ class DefectiveStore final : public ObjectStore {
   bool checks_version_early = false;
   bool ignores_range = false;
   bool hides_writes = false;
+  bool loses_probes_in_outage = false;  // Once, as by the sweep of another node.
   bool denies_versioning_query = false;
 
  private:
@@ -176,6 +182,14 @@ TEST(StoreSafetyTest, NoWriterStartsWhileTheQueryOfLifecycleRulesFails) {
   EXPECT_THAT(world.Probe(), is_refused);
   EXPECT_THAT(world.Open(), is_refused);
   EXPECT_TRUE(world.Open({.mode = NodeMode::kReadOnly}).ok());
+}
+
+TEST(StoreSafetyTest, StartOutlastsAnOutageInWhichItsProbeKeyIsSwept) {
+  World world;
+  ASSERT_TRUE(world.Open().ok());
+  world.store.loses_probes_in_outage = true;
+  EXPECT_EQ(world.runtime.Run(OpenPool(world.pool, {}, kNoDeadline)).status().message(), "");
+  EXPECT_FALSE(world.store.loses_probes_in_outage);
 }
 
 TEST(ProbeTest, WarnsIfVersioningIsUnreadable) {

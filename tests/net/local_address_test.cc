@@ -18,6 +18,15 @@ TEST(LocalAddressTest, PrivateNetworksEndAtTheirBounds) {
   }
 }
 
+TEST(LocalAddressTest, LinkLocalNetworksEndAtTheirBounds) {
+  for (const char* address : {"169.254.0.0", "169.254.255.255", "fe80::1", "febf::1"}) {
+    EXPECT_TRUE(IsLinkLocalAddress(address)) << address;
+  }
+  for (const char* address : {"169.253.255.255", "169.255.0.0", "fec0::1", "::1", "", "host"}) {
+    EXPECT_FALSE(IsLinkLocalAddress(address)) << address;
+  }
+}
+
 TEST(LocalAddressTest, LoopbackDestinationSelectsLoopback) {
   EXPECT_EQ(FindSourceAddresses({"127.0.0.1", 9000})->front(), "127.0.0.1");
   EXPECT_EQ(FindSourceAddresses({"localhost", 9000})->front(), "127.0.0.1");

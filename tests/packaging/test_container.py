@@ -20,6 +20,7 @@ from commands import BUILD_DIRECTORY, run_command
 from harness import (
     BINARY_DIRECTORY,
     REPOSITORY_ROOT,
+    create_certificate,
     create_environment,
     create_tar,
     format_path,
@@ -75,6 +76,7 @@ class Pod:
         name = f"deedstore-{index}"
         self.address = f"10.0.0.{index + 1}"
         fields = {"metadata.name": name, "metadata.namespace": "default"}
+        fields["status.podIP"] = self.address
         memory_gib = int(CONTAINER["resources"]["limits"]["memory"].removesuffix("Gi"))
         fields["limits.memory"] = str(memory_gib << 30)
         env = {}
@@ -187,3 +189,42 @@ def test_pods_forward_to_each_other_and_stop_gracefully(tmp_path):
 def test_grace_period_covers_the_longest_shutdown():
     settings = tomllib.loads(MANIFESTS["ConfigMap"]["data"]["deed.toml"])
     assert POD["terminationGracePeriodSeconds"] > settings["shutdown-delay"] + 30
+
+
+def test_probes_avoid_the_port_that_an_overload_delays():
+    settings = tomllib.loads(MANIFESTS["ConfigMap"]["data"]["deed.toml"])
+    for name in ("startupProbe", "livenessProbe", "readinessProbe"):
+        port_name = (CONTAINER[name].get("httpGet") or CONTAINER[name]["tcpSocket"])["port"]
+        assert settings["health-listen"].endswith(f":{PORTS[port_name]}")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="chroot needs root")
+def test_tarball_uses_the_trust_anchors_of_other_distributions(tmp_path):
+    root = create_root_directory(tmp_path)
+    certificate, key = create_certificate(tmp_path, "store")
+    command = [BINARY_DIRECTORY / "deed-emulator", "--listen=127.0.0.1:0", "--latency=none"]
+    command += [f"--tls-certificate-file={certificate}", f"--tls-key-file={key}"]
+    command += ["--access-key-id=id", f"--secret-access-key={TOKEN}"]
+    with (
+        subprocess.Popen(command, stdout=subprocess.PIPE) as emulator,
+        contextlib.ExitStack() as stack,
+    ):
+        stack.callback(emulator.kill)
+        endpoint = json.loads(emulator.stdout.readline())["endpoint"]
+        (directory,) = root.glob("opt/deedstore-*")
+        directory = "/" / directory.relative_to(root)
+        probe = ["env", "-u", "SSL_CERT_FILE", "-u", "SSL_CERT_DIR", "chroot", root]
+        probe += [directory / "bin/deed", "probe", "--pool=s3://deed/pool"]
+        probe.append(f"--endpoint={endpoint}")
+        # Without /proc, the loader cannot resolve $ORIGIN.
+        env = {"LD_LIBRARY_PATH": str(directory / "lib")}
+        env |= {"AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": TOKEN}
+        for path in (
+            "etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem",
+            "etc/ssl/ca-bundle.pem",
+            "etc/ssl/certs/ca-certificates.crt",
+        ):
+            assert "certificate" in run_command(*probe, env=env, exit_code=1).stderr
+            run_command("install", "-D", certificate, root / path)
+            run_command(*probe, env=env)
+            (root / path).unlink()

@@ -42,7 +42,8 @@ def read_probes():
 def send_probe(probe, node):
     """Returns False after a timeout or an error. Any response counts as a success."""
     port = (probe.get("tcpSocket") or probe["httpGet"])["port"]
-    address = urlsplit(f"//{node['peer_address']}" if port in ("peer", 9101) else node["url"])
+    urls = {"api": node["url"], "peer": f"//{node['peer_address']}", "health": node["health_url"]}
+    address = urlsplit(urls[port])
     with (
         contextlib.suppress(OSError),
         socket.create_connection((address.hostname, address.port), probe["timeoutSeconds"]) as peer,
@@ -74,7 +75,7 @@ def get_commit_count(metrics):
 
 probes = read_probes()
 with Deployment() as deployment, ThreadPoolExecutor() as executor:
-    node = deployment.start_node("server")
+    node = deployment.start_node("server", "--health-listen", "127.0.0.1:0")
     connection = http.client.HTTPConnection(urlsplit(node["url"]).netloc, timeout=30)
     read_metrics(connection)
     workload_path = Path(deployment.directory.name, "workload.json")
