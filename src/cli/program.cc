@@ -2,12 +2,14 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cmath>
 #include <cstdio>
 #include <span>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "cli/config_file.h"
@@ -27,6 +29,31 @@ void RejectEmptyValues(std::span<char*> arguments) {
       throw CLI::ValidationError(std::string(argument), "the value must not be empty");
     }
   }
+}
+
+// CLI11 takes "++" for the end of a command. No real argument has the NUL that hides it.
+constexpr std::string_view kDoublePlus = "++";
+constexpr std::string_view kHiddenDoublePlus("++\0", 3);
+
+void AddDoublePlusTransforms(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    option->transform([](std::string value) {
+      return value == kHiddenDoublePlus ? std::string(kDoublePlus) : std::move(value);
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) {
+    AddDoublePlusTransforms(*subcommand);
+  }
+}
+
+void ParseArguments(CLI::App& app, std::span<char*> arguments) {
+  RejectEmptyValues(arguments);
+  std::vector<std::string> reversed_arguments(arguments.rbegin(), arguments.rend());
+  if (std::ranges::count(reversed_arguments, kDoublePlus) > 0) {
+    std::ranges::replace(reversed_arguments, kDoublePlus, kHiddenDoublePlus);
+    AddDoublePlusTransforms(app);
+  }
+  app.parse(std::move(reversed_arguments));
 }
 
 }  // namespace
@@ -55,8 +82,7 @@ CLI::App& Program::AddCommand(const std::string& name, const std::string& descri
 
 int Program::Run(int argc, char** argv) {
   try {
-    RejectEmptyValues({argv, static_cast<size_t>(argc)});
-    app_.parse(argc, argv);
+    ParseArguments(app_, std::span(argv, argc).subspan(std::min(argc, 1)));
   } catch (const CLI::Success& request) {
     return app_.exit(request);
   } catch (const CLI::ParseError& error) {

@@ -72,6 +72,16 @@ def test_brackets_are_part_of_a_name(cluster, namespace):
     assert cluster.run_deed("scan", namespace, "[id]", "id").stdout.count(b"own") == 2
 
 
+def test_double_plus_is_a_name(cluster, namespace):
+    for name in ("a", "++"):
+        cluster.nodes[0].publish(namespace, name, {"id": b"plain", "++": b"own"}).expect(200)
+    result = cluster.run_deed("resolve", namespace, "a", "++", "--json")
+    assert [part["name"] for part in json.loads(result.stdout)["parts"]] == ["a", "++"]
+    assert cluster.run_deed("scan", namespace, "id", "++").stdout.count(b"own") == 2
+    result = cluster.run_deed("ls", namespace, "--prefix", "++", "--json")
+    assert [part["name"] for part in json.loads(result.stdout)["parts"]] == ["++"]
+
+
 def test_min_revision_is_checked_beside_a_version(cluster, namespace):
     node = cluster.nodes[0]
     version = node.publish(namespace, "p", {}).get_version()

@@ -3,6 +3,7 @@
 Usage: dataset_checks.py NODE_URL
 """
 
+import decimal
 import os
 import subprocess
 import sys
@@ -178,6 +179,19 @@ class DatasetTest(unittest.TestCase):
                 self.assertRaisesRegex(ValueError, "cannot hold", dataset.to_table)
         with open_dataset(self.client, self.namespace, prefix="3") as dataset:
             assert dataset.to_table().to_pydict() == {"c": [1, 2]}
+
+    def test_decimal_after_a_float_needs_a_schema(self):
+        amount = decimal.Decimal("16777217.25")
+        wrappers = [lambda value: value, lambda value: [value], lambda value: {"a": [value]}]
+        for number, wrap in enumerate(wrappers):
+            for index, value in enumerate((1.5, amount)):
+                sink = pa.BufferOutputStream()
+                parquet.write_table(pa.table({"c": [wrap(value)]}), sink)
+                self.publish_files(
+                    f"{number}{index}", {"data.parquet": memoryview(sink.getvalue())}
+                )
+            with open_dataset(self.client, self.namespace, prefix=str(number)) as dataset:
+                self.assertRaisesRegex(ValueError, "cannot hold", dataset.to_table)
 
     def test_name_of_a_part_is_not_a_path(self):
         names = sorted(["~", "~/a", "./~", "file:///a", "mock://a", "/a//b/", "..", "_a", "a%41"])

@@ -128,6 +128,20 @@ def _find_column_chunks(footer: bytes) -> dict[int, str]:
     return columns_by_offset
 
 
+def _rounds_decimals(target: pyarrow.DataType, source: pyarrow.DataType) -> bool:
+    """pyarrow unifies a decimal with a float, and does not check that cast."""
+    if pyarrow.types.is_dictionary(target) and pyarrow.types.is_dictionary(source):
+        return _rounds_decimals(target.value_type, source.value_type)
+    if pyarrow.types.is_map(target) and pyarrow.types.is_map(source):
+        pairs = [(target.key_type, source.key_type), (target.item_type, source.item_type)]
+    elif pyarrow.types.is_struct(source):
+        pairs = [(target.field(field.name).type, field.type) for field in source]
+    else:
+        pairs = [(target.field(0).type, source.field(0).type)] if source.num_fields else []
+    is_rounded = pyarrow.types.is_floating(target) and pyarrow.types.is_decimal(source)
+    return is_rounded or any(_rounds_decimals(*pair) for pair in pairs)
+
+
 def _can_hold_column(schema: pyarrow.Schema, field: pyarrow.Field) -> bool:
     if (index := schema.get_field_index(field.name)) < 0:
         return False
@@ -136,7 +150,8 @@ def _can_hold_column(schema: pyarrow.Schema, field: pyarrow.Field) -> bool:
         unified = pyarrow.unify_schemas(schemas, promote_options="permissive")
     except pyarrow.ArrowException:
         return False
-    return bool(unified.field(0).type == schema.field(index).type)
+    target = schema.field(index).type
+    return unified.field(0).type == target and not _rounds_decimals(target, field.type)
 
 
 class _TrackedFile(PartFile):
