@@ -41,9 +41,13 @@ HttpHeaders GetChecksums(const Part& object) {
   return checksums;
 }
 
+bool IsRcloneRequest(const HttpHeaders& request_headers) {
+  return FindHeader(request_headers, "User-Agent").value_or("").starts_with("rclone/");
+}
+
 void AppendRcloneChecksum(const HttpHeaders& request_headers, HttpHeaders& checksums) {
   const std::optional<std::string_view> digest = FindHeader(request_headers, "Content-MD5");
-  if (digest && FindHeader(request_headers, "User-Agent").value_or("").starts_with("rclone/")) {
+  if (digest && IsRcloneRequest(request_headers)) {
     checksums.emplace_back(kRcloneChecksumName, *digest);
   }
 }
@@ -57,6 +61,17 @@ void AppendRcloneMetadata(const Part& object, HttpHeaders& metadata) {
   const std::string suffix = FormatSuffix(object.info.manifest_id);
   if (value.ends_with(suffix) && std::ranges::all_of(value, absl::ascii_isgraph)) {
     metadata.emplace_back(kRcloneMetadataName, value.substr(0, value.size() - suffix.size()));
+  }
+}
+
+void KeepRcloneChecksum(const Part& source, Attributes& attributes) {
+  if (const auto entry = source.attributes.find(kRcloneChecksumName);
+      entry != source.attributes.end()) {
+    attributes.insert(*entry);
+    if (const auto header = attributes.find(kRcloneMetadataName);
+        header != attributes.end() && entry->second.starts_with(header->second + '@')) {
+      attributes.erase(header);
+    }
   }
 }
 

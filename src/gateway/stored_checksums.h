@@ -19,9 +19,14 @@ HttpHeaders GetChecksums(const Part& object);
 
 // If an ETag is no MD5 digest, rclone compares the one in x-amz-meta-md5chksum, or else only sizes.
 // It sends that header only with a multipart upload. So the Content-MD5 of its PutObject is stored
-// like a checksum, and returned in that header.
+// like a checksum, and returned in that header. Only rclone gets it, since other clients may write
+// the metadata back with other content.
+bool IsRcloneRequest(const HttpHeaders& request_headers);
 void AppendRcloneChecksum(const HttpHeaders& request_headers, HttpHeaders& checksums);
 void AppendRcloneMetadata(const Part& object, HttpHeaders& metadata);
+// Adds the stored digest of `source` to the new `attributes` of its copy, in place of the header
+// that rclone has got for it.
+void KeepRcloneChecksum(const Part& source, Attributes& attributes);
 
 // Two writes with equal content and metadata are identical, whichever checksums they state.
 Attributes RemoveChecksums(Attributes attributes);

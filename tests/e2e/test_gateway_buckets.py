@@ -11,6 +11,8 @@ from gateway_client import IF_ABSENT, BucketClient, create_tries, find_texts, ge
 from harness import wait_until
 from pool_objects import PoolObjects
 
+RCLONE_DIGEST = "xMpCOKC5I4INzFCab3WEmw=="
+
 
 @pytest.fixture
 def bucket(cluster, namespace):
@@ -214,14 +216,21 @@ def test_create_bucket_ends_the_deletion_of_a_split_table(start_cluster):
     bucket.put("key")
 
 
-def test_digest_for_rclone_applies_only_to_its_content(cluster, bucket):
-    digest = "xMpCOKC5I4INzFCab3WEmw=="
-    bucket.put("key", b"1", {"Content-MD5": digest, "User-Agent": "rclone/v1.73"})
-    assert bucket.request("HEAD", "key").headers["x-amz-meta-md5chksum"] == digest
+@pytest.mark.parametrize("replaced_metadata", [None, {}, {"x-amz-meta-md5chksum": RCLONE_DIGEST}])
+def test_digest_for_rclone_applies_only_to_its_content(cluster, bucket, replaced_metadata):
+    rclone = {"User-Agent": "rclone/v1.73"}
+    bucket.put("key", b"1", {"Content-MD5": RCLONE_DIGEST} | rclone)
+    if replaced_metadata is not None:
+        headers = {"x-amz-copy-source": f"/{bucket.bucket}/key"} | rclone | replaced_metadata
+        headers["x-amz-metadata-directive"] = "REPLACE"
+        bucket.request("PUT", "key", headers=headers).expect(200)
+    response = bucket.request("HEAD", "key", headers=rclone)
+    assert response.headers["x-amz-meta-md5chksum"] == RCLONE_DIGEST
+    assert "x-amz-meta-md5chksum" not in bucket.request("HEAD", "key").expect(200).headers
     node = cluster.nodes[0]
     clone = {"type": "clone", "namespace": bucket.bucket, "name": "key", "to_name": "changed"}
     node.commit(clone | {"upload_id": node.stage(bucket.bucket, {"data": b"2"})}).expect(200)
-    response = bucket.request("GET", "changed").expect(200)
+    response = bucket.request("GET", "changed", headers=rclone).expect(200)
     assert (response.body, response.headers.get("x-amz-meta-md5chksum")) == (b"2", None)
 
 
