@@ -50,16 +50,15 @@ The figures are publish p50 / p99 in ms, the worst of seeds 1 to 3 of `deed-load
 | Intersecting quorums: all three buckets, or one and the standard bucket | Safe only with other readers (4,016 states) | 23 / 41 | 119 / 232 | Publishes continue. The longest took 2.8 s in the prototype. |
 | **No fallback** | Safe (3.9 million states) | 20 / 35 | 22 / 40 | Publishes wait. The longest took 16 s. |
 
-The intersecting quorums are in `bench/alternatives/`: `intersecting_quorums.pml` is their model, and `intersecting-quorums.patch` their writer.
-They miss the p99 of 40 ms with no fault, and by a factor of six in the loss of one zone, which is the fault that three buckets are for. They also need a second
-rule for reading slots. `REACH_RESTORE_WITH_INTERSECTING_QUORUMS_FAILS` shows that two copies must then not count, but in the stored logs they must.
+Since 0.6.0, `zonal-fallback` [uses the intersecting quorums](bugs/known_8a_restored_process_with_fallback.md). They are not the default:
+they miss the p99 of 40 ms with no fault, and by a factor of six in the loss of one zone, which is the fault that three buckets are for. They also need a second
+rule for reading slots. `MUTANT_UNANIMOUS_READER_ACCEPTS_TWO_COPIES` shows that two copies must then not count, but in the stored logs they must.
 What they gain is small: with two buckets down, takeovers, rounds and reads of zonal segments wait in every design, and a failure of all three stops them too.
 
 A variant would record a failed bucket in the head, and then need only the other two. By argument, it has the p99 of the last row after that write, but keeps
 the 41 ms and the second rule. It was not built.
 
-So the default is no fallback (S96). The fallback remains as `zonal-fallback`, since it is safe wherever no process is restored, and the readers need its
-slots anyway. Without it, three more things were needed:
+So the default is no fallback (S96). Without it, three more things were needed:
 
 - A write that a bucket had failed for good, as with a denied session, had left the slot to the fallback. It is now repeated until two buckets vote.
 - The same held for a segment that the buckets reject as too large. The log now ends, and the next one has smaller segments.

@@ -59,7 +59,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "lost_end.pml": [[]],
     "unsafe_store.pml": [[]],
     "zonal_abandonment.pml": [[]],
-    "zonal_slot.pml": [["SCENARIO_FALLBACK"], ["SCENARIO_RESTORE"]],
+    "zonal_slot.pml": [[f"SCENARIO_{name}"] for name in ("FALLBACK", "RESTORE", "UNANIMOUS")],
 }
 
 

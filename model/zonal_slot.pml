@@ -10,12 +10,11 @@
  *   - Everyone who reports the slot's content reports the same, also after it was collected.
  *   - A read finds the slot empty only if nobody had reported its content when the read began.
  *   - A reported content survives the loss of any one zonal bucket.
- * Scenarios: in FALLBACK the writer may also use the standard bucket, as with `zonal-fallback` and in
- * the logs of 0.4.0. In RESTORE it does not (S96). Its memory is restored from a snapshot, and its
- * second life gives the slot another segment. The rules do not cover both together, which
- * MUTANT_RESTORE_WRITER_FALLS_BACK shows. REACH_RESTORE_WITH_GUARDED_FALLBACK_FAILS shows that no use
- * of the head and of the third bucket changes that. REACH_RESTORE_WITH_INTERSECTING_QUORUMS_FAILS shows
- * that the readers of S50 remain unsafe even if the writer otherwise needs all three buckets.
+ * Scenarios: in FALLBACK the writer needs two zonal buckets or the standard bucket, as in stored logs
+ * of format 4. In RESTORE it needs two zonal buckets (S96). Its memory is restored from a snapshot, and
+ * its second life gives the slot another segment. Those rules do not cover both together, which
+ * MUTANT_RESTORE_WRITER_FALLS_BACK and REACH_RESTORE_WITH_GUARDED_FALLBACK_FAILS show. In UNANIMOUS,
+ * a restored writer has `zonal-fallback`: it needs all three buckets, or one and then the standard one.
  * REACH_DELETED_COPY_LOSES_SEGMENT shows the loss if a bucket drops a copy and keeps its identity.
  * Abstractions: a request and the later check of the bucket's identity are one step, since an identity
  * never returns. No step depends on time. S8 discards the reads and seals of a slot below the floor.
@@ -33,7 +32,7 @@ byte life = FIRST;
 byte view[3] = UNKNOWN, proposal;  /* Of read_and_seal, like `was_reported`. */
 bit was_reported;
 byte sent_proposal;  /* For the standard bucket, which may apply it at any later time. */
-bit is_written[3], is_checked[3];
+bit is_written[3], is_checked[3], has_fallback_write[2];
 byte reported_value;  /* Only the assertions and the collector's precondition read it. */
 bit has_outdated_identity;  /* Only the mutants set it. */
 
@@ -47,10 +46,15 @@ bit has_outdated_identity;  /* Only the mutants set it. */
 
 #ifdef MUTANT_WRITER_ACCEPTS_ONE_COPY
 #define WRITE_QUORUM 1
-#elif defined(REACH_RESTORE_WITH_INTERSECTING_QUORUMS_FAILS)
+#elif defined(SCENARIO_UNANIMOUS) && !defined(MUTANT_UNANIMOUS_WRITER_ACCEPTS_TWO_COPIES)
 #define WRITE_QUORUM 3
 #else
 #define WRITE_QUORUM 2
+#endif
+#if defined(SCENARIO_UNANIMOUS) && !defined(MUTANT_UNANIMOUS_READER_ACCEPTS_TWO_COPIES)
+#define READ_QUORUM 3
+#else
+#define READ_QUORUM 2
 #endif
 
 inline report_value(value) {
@@ -71,6 +75,11 @@ inline reset_writer() {
 #endif
 
 #define has_write_quorum (count_in(is_written, 1) >= WRITE_QUORUM)
+#ifdef MUTANT_UNANIMOUS_FALLBACK_WITHOUT_COPY
+#define may_fall_back true
+#else
+#define may_fall_back (count_in(is_written, 1) > 0)
+#endif
 #ifdef MUTANT_RESTORE_OLD_CHECK_COUNTS
 #define may_check_mirror true
 #else
@@ -89,7 +98,7 @@ inline reset_writer() {
 #define change_mirror(bucket) \
     :: d_step { reported_value != EMPTY && !is_mirror_foreign[bucket] && is_intact(bucket) -> \
                 is_mirror_foreign[bucket] = 1 }
-#ifdef MUTANT_RESTORE_ONE_MIRROR_SUFFICES
+#if defined(MUTANT_RESTORE_ONE_MIRROR_SUFFICES) || defined(SCENARIO_UNANIMOUS)
 #define MIRROR_QUORUM 1
 #else
 #define MIRROR_QUORUM 2
@@ -110,7 +119,7 @@ inline reset_writer() {
 active proctype run_writer_and_collector() {
     do
     write_copy(0) write_copy(1) write_copy(2)
-    :: d_step { has_write_quorum && (count_in(is_checked, 1) >= 2 || !is_head_foreign) ->
+    :: d_step { has_write_quorum && (count_in(is_checked, 1) >= WRITE_QUORUM || !is_head_foreign) ->
 #ifdef REACH_RESTORE_SECOND_LIFE_ACKNOWLEDGES
                 assert(life == FIRST);
 #endif
@@ -119,13 +128,23 @@ active proctype run_writer_and_collector() {
     :: d_step { standard == EMPTY -> standard = life }
     :: d_step { standard == life && !is_head_foreign -> report_value(life) }
 #endif
-#if defined(REACH_RESTORE_WITH_GUARDED_FALLBACK_FAILS) || \
-    defined(REACH_RESTORE_WITH_INTERSECTING_QUORUMS_FAILS)
+#ifdef SCENARIO_UNANIMOUS
+    /* The write to the standard bucket may be applied at any later time, also after the restore. */
+    :: d_step { may_fall_back -> has_fallback_write[life - FIRST] = 1 }
+    :: d_step { standard == EMPTY && has_fallback_write[0] -> standard = FIRST }
+    :: d_step { standard == EMPTY && has_fallback_write[1] -> standard = SECOND }
+    :: d_step { has_fallback_write[life - FIRST] && standard == life && !is_head_foreign ->
+#ifdef REACH_UNANIMOUS_SECOND_LIFE_FALLS_BACK
+                assert(life == FIRST || count_in(zonal, FIRST) < 2);
+#endif
+                report_value(life) }
+#endif
+#ifdef REACH_RESTORE_WITH_GUARDED_FALLBACK_FAILS
     /* Only the second life falls back, in one step, and only if all that it can reach is its own. */
     :: d_step { life == SECOND && standard == EMPTY && zonal[2] == life && !is_mirror_foreign[2] &&
                 !is_head_foreign && !is_seal_sent -> standard = life; report_value(life) }
 #endif
-#ifdef SCENARIO_RESTORE
+#if defined(SCENARIO_RESTORE) || defined(SCENARIO_UNANIMOUS)
     :: d_step { life == FIRST -> life = SECOND; reset_writer() }
 #endif
     :: d_step { standard == EMPTY && sent_proposal != EMPTY -> standard = sent_proposal }
@@ -150,6 +169,7 @@ active proctype run_writer_and_collector() {
 }
 
 #define may_have_quorum(value) (count_in(view, value) + count_in(view, UNKNOWN) >= 2)
+#define lacks_quorum(value) (count_in(view, value) > 0 && count_in(view, value) < READ_QUORUM)
 
 #define propose_value(value) sent_proposal = value
 
@@ -177,11 +197,12 @@ active proctype run_writer_and_collector() {
 #define has_no_rival(value) !is_contender(FIRST + SECOND - value)
 #endif
 #define decide_for(value) \
-    :: d_step { proposal != EMPTY && count_in(view, UNKNOWN) <= 1 && count_in(view, value) == 1 && \
+    :: d_step { proposal != EMPTY && count_in(view, UNKNOWN) <= 1 && lacks_quorum(value) && \
                 is_contender(value) && has_no_rival(value) -> \
                 propose_value(value); proposal = EMPTY; clear_view() }
 #define dispute(value) \
-    :: d_step { proposal == EMPTY && count_in(view, UNKNOWN) == 1 && count_in(view, value) == 1 -> \
+    :: d_step { proposal == EMPTY && may_have_quorum(value) && lacks_quorum(value) && \
+                count_in(view, UNKNOWN) <= 1 -> \
                 resolve_dispute(value) }
 #if defined(MUTANT_READER_ACCEPTS_ONE_COPY)
 #define resolve_dispute(value) report_value(value)
@@ -200,13 +221,13 @@ active proctype read_and_seal() provided (!is_collectable) {
     :: d_step { proposal = SEAL; is_seal_sent = 1; clear_view(); was_reported = 0 }
     read_copy(0) read_copy(1) read_copy(2)
     fill_copy(0) fill_copy(1) fill_copy(2)
-    :: d_step { count_in(view, FIRST) >= 2 -> report_value(FIRST) }
-    :: d_step { count_in(view, SECOND) >= 2 -> report_value(SECOND) }
+    :: d_step { count_in(view, FIRST) >= READ_QUORUM -> report_value(FIRST) }
+    :: d_step { count_in(view, SECOND) >= READ_QUORUM -> report_value(SECOND) }
     :: d_step { standard != EMPTY -> report_value(standard) }
 #ifdef MUTANT_ZONAL_SEALS_DECIDE
     :: d_step { count_in(view, SEAL) >= 2 -> report_value(SEAL) }
 #endif
-    :: d_step { proposal == EMPTY && standard == EMPTY &&
+    :: d_step { proposal == EMPTY && standard == EMPTY && count_in(view, UNKNOWN) <= 1 &&
                 !may_have_quorum(FIRST) && !may_have_quorum(SECOND) -> assert(!was_reported) }
     dispute(FIRST) dispute(SECOND)
     decide_for(FIRST) decide_for(SECOND)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/segment_kind.h"
 #include "format/zonal_keys.h"
 #include "sim/cluster/zonal_buckets.h"
 
@@ -49,7 +50,8 @@ void ZonalOracle::ObserveZonal(size_t bucket_index, const AppliedChange& change)
   } else if (IsMember(bucket_index, change.key) && !slot.first_copies.at(bucket_index)) {
     slot.first_copies.at(bucket_index) = trailer.attempt_id;
     if (trailer.kind != ObjectKind::kSeal &&
-        std::ranges::count(slot.first_copies, std::optional(trailer.attempt_id)) == 2) {
+        std::ranges::count(slot.first_copies, std::optional(trailer.attempt_id)) ==
+            (RequiresAllCopies(change.body) ? 3 : 2)) {
       RecordContent(slot, slot_change);
     }
   }
@@ -59,7 +61,7 @@ void ZonalOracle::RecordContent(Slot& slot, const AppliedChange& change) {
   const AttemptId id = DecodeTrailer(change.body)->attempt_id;
   reporter_.Check(
       slot.is_collected || slot.content.value_or(id) == id,
-      "S50: {} has one content in two zonal buckets, and another in the standard bucket",
+      "S50: {} has one content in a quorum of zonal buckets, and another in the standard bucket",
       change.key);
   if (!std::exchange(slot.content, id)) {
     store_oracle_.Observe(change);

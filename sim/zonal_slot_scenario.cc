@@ -19,13 +19,13 @@ namespace {
 
 using enum StoreMethod;
 
-constexpr int kSlotCount = 24;
+constexpr int kSlotCount = 48;
 constexpr int kStepsPerSlot = 8;
 constexpr Duration kStepTimeout = 500ms;
 constexpr Duration kStragglerDuration = 2s;
 constexpr Duration kWriteDelay = 3s;
-// S96: a restored writer is safe by default, although two buckets fail for longer than the delay.
-const ZonalLog::Fallback kDefaultFallback{NodeOptions().allows_zonal_fallback, kStepTimeout / 5};
+// Buckets fail for longer than this (S96).
+constexpr Duration kFallbackDelay = kStepTimeout / 5;
 
 class SlotScenario {
  public:
@@ -50,8 +50,9 @@ class SlotScenario {
     content_.reset();
     is_collected_ = false;
     cluster_.zonal_buckets().SetFaults({});
-    ZonalLog first_life(store_.standard(), **store_.GetSet(1), log, kDefaultFallback);
-    ZonalLog second_life(store_.standard(), **store_.GetSet(1), log, kDefaultFallback);
+    fallback_.is_allowed = random_.DrawBool(0.5);
+    ZonalLog first_life(store_.standard(), **store_.GetSet(1), log, fallback_);
+    ZonalLog second_life(store_.standard(), **store_.GetSet(1), log, fallback_);
     co_await Sleep(runtime_, 200ms);
     co_await RunStep(WriteSegment(first_life, "first"));
     const bool is_acknowledged = content_.has_value();
@@ -91,7 +92,7 @@ class SlotScenario {
   Task<bool> WriteSegment(ZonalLog& life, std::string content) {
     const AttemptId id{{static_cast<uint8_t>(content.size())}};
     const auto outcome = co_await life.WriteSegment(
-        Attempt::Create(slot_.ToKey(), {ObjectKind::kSegment, content}, id));
+        Attempt::Create(slot_.ToKey(), {life.GetSegmentKind(), content}, id));
     if (outcome == ZonalLog::WriteOutcome::kChecked ||
         (outcome == ZonalLog::WriteOutcome::kUnchecked && !is_collected_)) {
       RecordContent("a writer", content);
@@ -181,6 +182,7 @@ class SlotScenario {
   ZonalStore store_{client_.pool, CreateFactory()};
   ObjectId slot_ = ObjectId::ForSegment({}, 0);
   std::optional<std::string> content_;  // Empty for a seal.
+  ZonalLog::Fallback fallback_{.delay = kFallbackDelay};
   bool is_collected_ = false;
   bool is_write_delayed_ = false;
   uint64_t delayed_write_count_ = 0;

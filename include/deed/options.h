@@ -109,9 +109,9 @@ struct NodeOptions {
   // store: the recent ones, and a cache of the others (docs/catalog.md). At least 16 KiB.
   uint64_t catalog_limit_bytes = uint64_t{256} << 20;
   // If true, a server with a zonal log keeps serving its namespaces through the standard bucket
-  // while two zonal buckets are unreachable. It is off because a process that is restored from a
-  // memory snapshot, or cloned, can then lose commits. Turn it on only where no process is ever
-  // restored or cloned. See journal/zonal-logs.md.
+  // while two zonal buckets are unreachable. It is off because each segment is then written to
+  // the standard bucket too, and has its latency while any zonal bucket is down. Turn it on if the
+  // failure of two zones must not stop writes. See journal/zonal-logs.md.
   bool allows_zonal_fallback = false;
   // If set, the blocks that the node reads and writes are also cached in this directory, across
   // restarts. One node at a time uses it. See docs/operations.md.

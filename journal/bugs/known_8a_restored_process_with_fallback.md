@@ -1,6 +1,6 @@
-# A restored process is unsafe if its zonal log falls back to the standard bucket
+# A restored process was unsafe if its zonal log fell back to the standard bucket
 
-**Open** with `zonal-fallback`. **Found by** the Spin model of zonal slots, before 0.3.0. The default is safe since 0.5.0.
+**Found by** the Spin model of zonal slots, before 0.3.0. The default is safe since 0.5.0, and `zonal-fallback` since 0.6.0.
 
 **Symptom.** A server's memory is restored from a snapshot. Its earlier run has acknowledged a segment in two zonal buckets, which
 the restored run cannot reach. After 2 s it writes another segment for that slot to the standard bucket, and acknowledges that too.
@@ -23,14 +23,23 @@ elsewhere. A leader that cannot reach those two must still publish. It sees the 
 
 Versions 0.3 and 0.4 kept the fallback, and their manual forbade restoring such servers. That put availability above a commit.
 
-**Fix.** The fallback is off unless `zonal-fallback` is set (S96). [zonal-logs.md](../zonal-logs.md#a-safe-default-for-restored-processes) compares the designs.
+**Fix of the default.** The fallback is off unless `zonal-fallback` is set (S96). [zonal-logs.md](../zonal-logs.md#a-safe-default-for-restored-processes) compares the designs.
 
-## Intersecting quorums, built and reverted
+## Fix of the setting: intersecting quorums
 
-For 0.6.0, a writer with the setting needed all three buckets, or one and then the standard bucket, and marked its segments so that readers needed three copies too. That passed the model with a restore,
-and the simulator. Publishes took 38 / 60 ms instead of 34 / 61, and 137 / 281 with one bucket down. The commit "Make the zonal fallback safe for a restored process" has the code.
+A writer with the setting needs all three buckets, or one and then the standard bucket. It marks its segments, so that readers need three copies too. `SCENARIO_UNANIMOUS` in `model/zonal_slot.pml` passes with a restore.
 
-It [broke read-only nodes](zonal_fallback_fails_read_only_reader.md) whenever one bucket was slow or down, which is a far more common fault than a restore, so it was reverted.
+The first version wrote the standard copy only after a bucket had failed. It [broke read-only nodes](zonal_fallback_fails_read_only_reader.md) whenever one bucket was slow or down, and was reverted.
+Now the writer stores that copy for every segment, beside the zonal ones and without waiting for it. So a reader that lacks a bucket needs no write of its own.
 
-**Tests.** `WaitsForTheBucketsThatHoldTheSegmentOfItsFirstLife` and `LeaderWaitsWhileTwoBucketsAreDownAndKeepsItsLog` in `tests/node/zonal_test.cc`.
-`sim/zonal_slot_scenario.cc` uses the default, and each of five seeds caught the mutant.
+| Detail | Reason |
+|---|---|
+| The copy follows the first zonal one | Otherwise it could contradict three copies of the other run: `MUTANT_UNANIMOUS_FALLBACK_WITHOUT_COPY`. |
+| A checkpoint waits for the copies | A later one would recreate a collected or erased segment. |
+| At most 32 copies of proven segments are in flight | A standard bucket that only fails writes would otherwise fill the memory. |
+| A reader whose write is denied retries | The copy may still be on its way, or the third bucket may only be slow. |
+
+**Cost.** [The manual](../../docs/zonal-logs.md#failures) has the figures: 61% more for requests, 7 ms more at the median, and the latency of both stores while one bucket is down. Writes stop if all three are down.
+If the writer crashes before a standard copy while a bucket is down, a read-only node gets `unavailable` until the log is sealed. It cannot answer, since the other run may still win that slot.
+
+**Tests.** `RestoredFallbackWriterTest` and `WaitsForTheBucketsThatHoldTheSegmentOfItsFirstLife` in `tests/node/zonal_test.cc`, and `sim/zonal_slot_scenario.cc`, which restores writers with and without the setting.

@@ -15,4 +15,4 @@ the end of the log, did not. The load had failed before it asked the witnesses (
 
 **What remains.** Evidence in a mirror that the repair cannot reach does not count, like a witness that it cannot reach.
 
-**Test.** `ZonalGapTest.RepairListsALostEndThatOnlyTheSlowestMirrorShows`, in which the repair lists no loss without the fix.
+**Test.** `FallbackGapTest.RepairListsALostEndThatOnlyTheSlowestMirrorShows`, in which the repair lists no loss without the fix.

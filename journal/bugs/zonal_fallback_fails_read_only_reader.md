@@ -6,6 +6,6 @@
 
 **Cause.** Two copies of such a segment decided nothing, so the reader had to settle the slot by a write to the standard bucket.
 
-**Fix.** That design was reverted. Waiting for the third bucket would help only while it is slow. While it is down, two copies may be unacknowledged, and the other run of the writer may still win the slot.
+**Fix.** The writer stores every segment in the standard bucket too, and such a reader waits for that copy or for the third bucket. Waiting for the third bucket alone would help only while it is slow.
 
-**Test.** The script. The reverted code has no other.
+**Tests.** The script, and the two `RestoredFallbackWriterTest.ReaderWithoutWriteAccess*`.

@@ -58,8 +58,7 @@ void NodeSettings::AddOptions(CLI::App& command) {
                        "Time for which a split namespace must be quiet before it is joined"),
       command.add_flag_callback(
           "--zonal-fallback", [this] { allows_zonal_fallback = true; },
-          "Serve while two zonal buckets are unreachable; unsafe if the process is restored from a "
-          "memory snapshot"),
+          "Serve while two zonal buckets are unreachable; writes are slower if any is"),
       AddSecondsOption(command, "--slow-request-threshold", slow_request_threshold,
                        "Requests that take longer are logged; 0 logs none"),
       AddSecondsOption(command, "--shutdown-delay", shutdown_delay,

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "format/segment_kind.h"
 #include "format/size_limits.h"
 #include "runtime/hash.h"
 
@@ -12,6 +13,10 @@ namespace {
 
 constexpr std::string_view kMagic = "DEED";
 constexpr size_t kChecksummedBytes = 28;
+
+ObjectKind ParseStoredKind(std::string_view trailer) {
+  return static_cast<ObjectKind>(ParseBigEndian(trailer.substr(24, 2)));
+}
 
 }  // namespace
 
@@ -51,11 +56,17 @@ Result<Trailer> DecodeTrailer(const Cord& suffix) {
                      "upgrade deedstore",
                      version, kFormatVersion);
   }
+  const ObjectKind kind = ParseStoredKind(view);
   return Trailer{.metadata_size = static_cast<uint32_t>(ParseBigEndian(view.substr(0, 4))),
                  .metadata_crc32c = static_cast<uint32_t>(ParseBigEndian(view.substr(4, 4))),
                  .attempt_id = {CopyBytes<16>(view.substr(8))},
-                 .kind = static_cast<ObjectKind>(ParseBigEndian(view.substr(24, 2))),
+                 .kind = kind == kAllCopiesSegmentKind ? ObjectKind::kSegment : kind,
                  .format_version = version};
+}
+
+bool RequiresAllCopies(const Cord& suffix) {
+  const std::string trailer(suffix.Subcord(suffix.size() - kTrailerBytes, kTrailerBytes));
+  return ParseStoredKind(trailer) == kAllCopiesSegmentKind;
 }
 
 Result<std::string> DecodeMetadata(const Cord& suffix, const Trailer& trailer) {

@@ -60,8 +60,7 @@ struct LogOptions {
   Duration zonal_flush_wait = 90ms;
   Duration min_zonal_flush_interval = 3ms;
   Duration max_zonal_flush_interval = 25ms;
-  // If allowed, a zonal log uses the standard bucket once two zonal buckets have not answered for
-  // the delay. See NodeOptions::allows_zonal_fallback.
+  // See ZonalLog::Fallback and NodeOptions::allows_zonal_fallback.
   bool allows_zonal_fallback = false;
   Duration zonal_fallback_delay = 2s;
   uint64_t pipeline_depth = kMaxPipelineDepth;

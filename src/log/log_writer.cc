@@ -293,9 +293,9 @@ void LogWriter::CloseBatch() {
   last_metadata_bytes_ = open_batch_.changes.size();
   untaken_metadata_bytes_ += last_metadata_bytes_;
   const Cord& metadata = untaken_segments_.emplace_back(std::move(open_batch_.changes));
-  Attempt attempt =
-      Attempt::Create(GetSegmentId(segment.slot()).ToKey(),
-                      {ObjectKind::kSegment, metadata, std::move(open_batch_.payload)}, id);
+  const ObjectKind kind = zonal_ != nullptr ? zonal_->GetSegmentKind() : ObjectKind::kSegment;
+  Attempt attempt = Attempt::Create(GetSegmentId(segment.slot()).ToKey(),
+                                    {kind, metadata, std::move(open_batch_.payload)}, id);
   attempt.request.upload_progress = std::make_shared<UploadProgress>();
   slots_.CloseSlot(segment.is_continued(), segment.next_repeat_distance());
   closed_batches_.push_back({std::move(segment), std::move(attempt), open_batch_.total_bytes});

@@ -1,8 +1,10 @@
 #include "zonal/slot_copies.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "attempt/reader.h"
+#include "format/segment_kind.h"
 
 namespace deed {
 
@@ -48,10 +50,16 @@ Tally::Tally(const FanOut<SlotCopy>& copies)
       const SlotCopy* other_copy = copies.FindValue(other);
       copy_count += other_copy != nullptr && copy->HasSameObject(*other_copy) ? 1 : 0;
     }
-    if (copy_count >= kZonalQuorum) {
+    const size_t quorum = RequiresAllCopies(copy->object->body) ? kZonalBucketCount : kZonalQuorum;
+    if (copy_count >= quorum) {
       quorum_index = index;
     }
-    if (copy_count + unanswered_count >= kZonalQuorum) {
+    const auto holds_same_object = [&](size_t other) {
+      return copy->HasSameObject(*copies.FindValue(other));
+    };
+    // Two copies suffice here even for a quorum of three, so that one lost copy loses no segment.
+    if (copy_count + unanswered_count >= kZonalQuorum &&
+        std::ranges::none_of(contender_indexes, holds_same_object)) {
       contender_indexes.push_back(index);
     }
   }

@@ -34,7 +34,7 @@ struct Tally {
   // The unanswered buckets cannot hide a quorum of an unseen segment.
   bool has_quorum_of_answers = false;
   std::optional<size_t> quorum_index;
-  // The segments that have a quorum if the unanswered buckets hold them too.
+  // The segments that have two copies if the unanswered buckets hold them too.
   std::vector<size_t> contender_indexes;
 };
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "attempt/reader.h"
+#include "format/segment_kind.h"
 #include "runtime/backoff.h"
 #include "zonal/slot_decision.h"
 
@@ -13,6 +14,8 @@ namespace {
 
 // After this time without a zonal answer, the standard bucket is asked too.
 constexpr Duration kStandardReadDelay = 50ms;
+// A reader that may not settle a dispute doubles that time up to this, to hear a slow third bucket.
+constexpr Duration kMaxStandardReadDelay = 2s;
 
 template <typename T>
 Task<> StoreAndNotify(Task<T> task, std::optional<T>& result, Condition& condition) {
@@ -27,7 +30,8 @@ struct Observation {
 };
 
 Task<Result<Observation>> ObserveSlot(PoolAccess& standard, BucketSet& set,
-                                      const GetRequest& request, TimePoint deadline) {
+                                      const GetRequest& request, Duration standard_read_delay,
+                                      TimePoint deadline) {
   FanOut<SlotCopy> copies(set);
   copies.StartAll(
       [&](size_t index) { return ReadZonalCopy(*set.buckets.at(index), request, deadline); });
@@ -37,7 +41,7 @@ Task<Result<Observation>> ObserveSlot(PoolAccess& standard, BucketSet& set,
            (tally.has_quorum_of_answers && tally.contender_indexes.empty());
   };
   co_await copies.changed().WaitUntil(has_zonal_answer,
-                                      standard.runtime.GetTime() + kStandardReadDelay);
+                                      standard.runtime.GetTime() + standard_read_delay);
   std::optional<Result<SlotCopy>> stored;
   TaskScope scope(standard.runtime);
   if (!Tally(copies).quorum_index) {
@@ -176,9 +180,10 @@ class SegmentBytesRead {
 Task<Result<GetReply>> ReadDecidedSlot(PoolAccess& standard, BucketSet& set, GetRequest request,
                                        TimePoint deadline) {
   Backoff backoff(standard.runtime, 2ms);
+  Duration standard_read_delay = kStandardReadDelay;
   while (true) {
-    DEED_CO_ASSIGN_OR_RETURN(Observation seen,
-                             co_await ObserveSlot(standard, set, request, deadline));
+    DEED_CO_ASSIGN_OR_RETURN(Observation seen, co_await ObserveSlot(standard, set, request,
+                                                                    standard_read_delay, deadline));
     if (!seen.disputed_index) {
       if (!seen.copy.object) {
         co_return MakeError(StatusCode::kMissingObject, "{} does not exist", request.key);
@@ -186,6 +191,7 @@ Task<Result<GetReply>> ReadDecidedSlot(PoolAccess& standard, BucketSet& set, Get
       co_return *std::move(seen.copy.object);
     }
     standard.runtime.Count<"zonal.disputed_reads">();
+    const bool expects_standard_copy = RequiresAllCopies(seen.copy.object->body);
     Result<Attempt> segment = co_await LoadAttempt(*set.buckets.at(*seen.disputed_index),
                                                    request.key, std::move(seen.copy), deadline);
     Status status = segment.status();
@@ -194,6 +200,13 @@ Task<Result<GetReply>> ReadDecidedSlot(PoolAccess& standard, BucketSet& set, Get
           co_await DecideSlot(standard, set, *std::move(segment), deadline);
       const auto* unresolved = std::get_if<Unresolved>(&outcome);
       status = unresolved != nullptr ? unresolved->cause : Status();
+    }
+    // S96: the segment's writer stores the standard copy too, or else the sealer of its log does.
+    if (expects_standard_copy && status.code() == StatusCode::kPermissionDenied) {
+      standard_read_delay = std::min(2 * standard_read_delay, kMaxStandardReadDelay);
+      status = MakeError(StatusCode::kUnavailable,
+                         "{}: only the third zonal bucket or a server can decide the slot: {}",
+                         request.key, status.message());
     }
     if ((!status.ok() && !IsTransient(status.code())) || !co_await backoff.Wait(deadline)) {
       co_return status.ok()

@@ -15,8 +15,12 @@ namespace {
 
 // The remaining slots of the permitted lag are written while the update runs.
 constexpr uint64_t kSlotsPerPositionUpdate = (kMaxMirrorLagSlotCount + 1) / 2;
-// If two mirrors have not answered by then, a read of the head replaces their check.
+// If too few mirrors have answered by then, a read of the head replaces their check.
 constexpr Duration kMirrorCheckTimeout = 500ms;
+// A writer with the fallback needs it for the failure of any bucket, which must not stall the log.
+constexpr Duration kMaxThirdBucketDelay = 200ms;
+// Bounds the memory of the proven segments that are still being written to the standard bucket.
+constexpr size_t kMaxStandardWriteCount = 32;
 
 bool HasVeto(const FanOut<bool>& votes) {
   for (size_t index = 0; index < kZonalBucketCount; ++index) {
@@ -25,10 +29,6 @@ bool HasVeto(const FanOut<bool>& votes) {
     }
   }
   return false;
-}
-
-bool IsDecided(const FanOut<bool>& votes) {
-  return HasVeto(votes) || votes.CountValues() >= kZonalQuorum;
 }
 
 const GetReply* FindObject(const FanOut<SlotCopy>& copies) {
@@ -49,20 +49,32 @@ ZonalLog::ZonalLog(PoolAccess& standard, BucketSet& set, LogId log, Fallback fal
   }
 }
 
+bool ZonalLog::IsDecided(const Votes& votes) const {
+  return HasVeto(votes) || votes.CountValues() >= quorum_;
+}
+
 template <typename T, typename Predicate>
-Task<bool> ZonalLog::WaitBeforeFallback(FanOut<T>& results, Predicate is_decided) {
+Task<> ZonalLog::WaitForTimelyQuorum(FanOut<T>& results, Predicate is_decided) {
   if (!lacks_quorum_) {
+    const Duration delay =
+        fallback_.is_allowed ? std::min(fallback_.delay, kMaxThirdBucketDelay) : fallback_.delay;
     co_await quorum_lost_.RunUntilNotified(results.changed().WaitUntil(
-        [&] { return is_decided() || results.CountErrors() >= kZonalQuorum; },
-        runtime_.GetTime() + fallback_.delay));
+        [&] { return is_decided() || results.CountErrors() + quorum_ > kZonalBucketCount; },
+        runtime_.GetTime() + delay));
   }
   if (!is_decided()) {
     RecordMissingQuorum();
   }
-  if (!fallback_.is_allowed) {
-    co_await results.changed().WaitUntil([&] { return is_decided() || results.IsFinished(); });
-  }
-  co_return is_decided() || !fallback_.is_allowed;
+}
+
+// S96: the bucket that has answered is in every quorum of another run that needed no fallback.
+template <typename T, typename Predicate>
+Task<bool> ZonalLog::WaitBeforeFallback(FanOut<T>& results, Predicate is_decided) {
+  co_await WaitForTimelyQuorum(results, is_decided);
+  const auto may_fall_back = [&] { return fallback_.is_allowed && results.CountValues() > 0; };
+  co_await results.changed().WaitUntil(
+      [&] { return is_decided() || may_fall_back() || results.IsFinished(); });
+  co_return is_decided() || !may_fall_back();
 }
 
 // An error that a request does not repeat by itself, such as a denied session, may end too. The
@@ -72,11 +84,13 @@ Task<Result<bool>> ZonalLog::RepeatUntilVote(size_t index, RequestVote request_v
   Backoff backoff(runtime_, 100ms, 5s);
   while (true) {
     Result<bool> vote = co_await request_vote(index);
-    if (vote.ok() || fallback_.is_allowed) {
+    if (vote.ok()) {
       co_return vote;
     }
     if (lacks_quorum_) {
-      standard_.controller->RecordRepeatedError(vote.status());
+      if (!fallback_.is_allowed) {
+        standard_.controller->RecordRepeatedError(vote.status());
+      }
       // As with a standard log, the next log keeps its segments below a size that was rejected.
       const auto rejected_bytes = set_.buckets.at(index)->pool().controller->GetRejectedBodyBytes();
       if (rejected_bytes && GetStoreErrorKind(vote.status()) == StoreErrorKind::kBodyTooLarge) {
@@ -92,16 +106,44 @@ Task<ZonalLog::WriteOutcome> ZonalLog::WriteSegment(Attempt attempt) {
   if (!standard_.guard->status().ok()) {
     co_return WriteOutcome::kEnded;
   }
+  DEED_CHECK(RequiresAllCopies(attempt.request.body) == fallback_.is_allowed);
   attempt.request.body_crc32c = ComputeCrc32c(attempt.request.body);
   Votes votes(set_, &requests_);
-  const auto write_copy = [this, attempt](size_t index) {
-    return set_.buckets.at(index)->RunWithIdentityCheck(WriteCopy(index, attempt), kNoDeadline);
+  const Future<bool> has_copy;
+  const auto vote = [this, attempt, has_copy](size_t index) {
+    return VoteForSegment(index, attempt, has_copy);
   };
-  votes.StartAll([&](size_t index) { return RepeatUntilVote(index, write_copy); });
-  if (co_await WaitBeforeFallback(votes, [&] { return IsDecided(votes); })) {
+  votes.StartAll([&](size_t index) { return RepeatUntilVote(index, vote); });
+  if (!fallback_.is_allowed) {
+    co_await WaitForTimelyQuorum(votes, [&] { return IsDecided(votes); });
     co_return co_await WaitForVotes(votes);
   }
-  co_return co_await Race(runtime_, WaitForVotes(votes), WriteStandardCopy(std::move(attempt)));
+  // S96: a reader that lacks one bucket, and may not write to the standard bucket, needs this copy
+  // even if all three buckets hold the segment.
+  const auto scope = std::make_shared<TaskScope>(runtime_);
+  const Future<WriteOutcome> standard_outcome =
+      SpawnFuture(*scope, WriteStandardCopy(std::move(attempt), has_copy));
+  co_await WaitForTimelyQuorum(votes, [&] { return IsDecided(votes); });
+  const WriteOutcome outcome =
+      co_await (IsDecided(votes) ? WaitForVotes(votes)
+                                 : Race(runtime_, WaitForVotes(votes), standard_outcome.Take()));
+  if (outcome != WriteOutcome::kEnded) {
+    standard_writes_.push_back(scope);
+    co_await WaitForStandardWrites(kMaxStandardWriteCount);
+  }
+  co_return outcome;
+}
+
+// Waits for the oldest writes, until at most `max_write_count` of the current ones remain.
+Task<> ZonalLog::WaitForStandardWrites(size_t max_write_count) {
+  std::erase_if(standard_writes_, [](const auto& scope) { return scope->size() == 0; });
+  const std::vector<std::shared_ptr<TaskScope>> scopes(
+      standard_writes_.begin(),
+      standard_writes_.end() -
+          static_cast<ptrdiff_t>(std::min(max_write_count, standard_writes_.size())));
+  for (const std::shared_ptr<TaskScope>& scope : scopes) {
+    co_await scope->Join();
+  }
 }
 
 void ZonalLog::SetDurablePosition(uint64_t position) {
@@ -110,6 +152,7 @@ void ZonalLog::SetDurablePosition(uint64_t position) {
 }
 
 Task<bool> ZonalLog::MirrorCheckpoint(uint64_t checkpoint_number, Epoch min_epoch) {
+  co_await WaitForStandardWrites(0);  // A later write could recreate a collected slot.
   proposed_.set_checkpoint_number(checkpoint_number);
   proposed_.set_min_epoch(min_epoch);
   Votes votes(set_, &requests_);
@@ -127,7 +170,7 @@ Task<Result<GetReply>> ZonalLog::CheckSlot(std::string key, TimePoint deadline) 
   copies.StartAll(
       [&](size_t index) { return ReadZonalCopy(*set_.buckets.at(index), request, deadline); });
   const auto is_decided = [&] {
-    return FindObject(copies) != nullptr || copies.CountValues() >= kZonalQuorum;
+    return FindObject(copies) != nullptr || copies.CountValues() >= quorum_;
   };
   Result<SlotCopy> stored = SlotCopy();
   if (!co_await WaitBeforeFallback(copies, is_decided)) {
@@ -135,7 +178,7 @@ Task<Result<GetReply>> ZonalLog::CheckSlot(std::string key, TimePoint deadline) 
   } else if (!is_decided()) {
     co_return copies.MakeQuorumError(request.key);
   }
-  lacks_quorum_ = lacks_quorum_ && copies.CountValues() < kZonalQuorum;
+  lacks_quorum_ = lacks_quorum_ && copies.CountValues() < quorum_;
   if (const GetReply* object = FindObject(copies)) {
     co_return *object;
   }
@@ -222,24 +265,35 @@ Task<Status> ZonalLog::WaitForMirroredPosition(size_t index, uint64_t sequence) 
 }
 
 Task<Result<bool>> ZonalLog::WriteCopy(size_t index, Attempt attempt) {
-  DEED_CO_RETURN_IF_ERROR(co_await WaitForMirror(index));
-  const uint64_t sequence = ObjectId::ParseKey(attempt.request.key).value().GetNumber();
-  if (proposed_.durable_position() >= mirrored_positions_.at(index) + kSlotsPerPositionUpdate) {
-    StartPositionUpdate(index);
-  }
   const AttemptOutcome outcome = co_await ResolveAttempt(
       set_.buckets.at(index)->pool(), std::move(attempt), {kNoDeadline, Priority::kLog});
   if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
     co_return unresolved->cause;
   }
-  if (std::holds_alternative<Conflict>(outcome)) {
+  co_return std::holds_alternative<Committed>(outcome);
+}
+
+Task<Result<bool>> ZonalLog::VoteForSegment(size_t index, Attempt attempt, Future<bool> has_copy) {
+  DEED_CO_RETURN_IF_ERROR(co_await WaitForMirror(index));
+  const uint64_t sequence = ObjectId::ParseKey(attempt.request.key).value().GetNumber();
+  if (proposed_.durable_position() >= mirrored_positions_.at(index) + kSlotsPerPositionUpdate) {
+    StartPositionUpdate(index);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_written,
+                           co_await set_.buckets.at(index)->RunWithIdentityCheck(
+                               WriteCopy(index, std::move(attempt)), kNoDeadline));
+  if (!is_written) {
     co_return false;
   }
+  has_copy.Set(true);
   DEED_CO_RETURN_IF_ERROR(co_await WaitForMirroredPosition(index, sequence));
   co_return !has_position_veto_;
 }
 
-Task<ZonalLog::WriteOutcome> ZonalLog::WriteStandardCopy(Attempt attempt) {
+// S96: a zonal copy shows that no other run has all three. A listing of the standard bucket shows a
+// gap before this segment, so it needs no position in a mirror.
+Task<ZonalLog::WriteOutcome> ZonalLog::WriteStandardCopy(Attempt attempt, Future<bool> has_copy) {
+  co_await has_copy.Wait();
   const AttemptOutcome outcome =
       co_await ResolveAttemptToEnd(standard_, std::move(attempt), Priority::kLog);
   runtime_.Count<"zonal.standard_segments">();
@@ -257,8 +311,8 @@ Task<ZonalLog::WriteOutcome> ZonalLog::WaitForVotes(Votes& votes) {
   co_return co_await CheckMirrors();
 }
 
-// S52: two mirrors change before a slot is deleted. So if two are own and open after both writes of
-// a quorum, neither write has filled a slot that was collected.
+// S52: a mirror of each quorum changes before a slot is deleted. So if a quorum is own and open
+// after the writes, none of them has filled a slot that was collected.
 Task<ZonalLog::WriteOutcome> ZonalLog::CheckMirrors() {
   Votes votes(set_, &requests_);
   votes.StartAll([&](size_t index) {
@@ -277,8 +331,9 @@ void ZonalLog::RecordMissingQuorum() {
     quorum_lost_.NotifyAll();
     runtime_.Count<"zonal.missing_quorums">();
     runtime_.Count<"zonal.fallbacks">(fallback_.is_allowed ? 1 : 0);
-    GetLogger().warn("two zonal buckets do not answer; log {} {} until they do", log_.ToString(),
-                     fallback_.is_allowed ? "uses the standard bucket" : "commits nothing");
+    GetLogger().warn("fewer than {} zonal buckets answer; log {} {} until they do", quorum_,
+                     log_.ToString(),
+                     fallback_.is_allowed ? "also needs the standard bucket" : "commits nothing");
   }
 }
 

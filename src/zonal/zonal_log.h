@@ -2,10 +2,13 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <string>
+#include <vector>
 
 #include "attempt/attempt.h"
 #include "format/control.pb.h"
+#include "format/segment_kind.h"
 #include "runtime/single_flight.h"
 #include "zonal/fan_out.h"
 
@@ -19,14 +22,15 @@ inline constexpr uint64_t kMaxMirrorLagSlotCount = 15;
 class ZonalLog {
  public:
   enum class WriteOutcome {
-    kChecked,    // Two buckets hold the segment, and two mirrors were own and open afterwards.
+    kChecked,    // A quorum holds the segment, and then a quorum of mirrors was own and open.
     kUnchecked,  // The segment is proven. Like a checked one, it needs a later read of the head.
     kEnded,      // The log is fenced, or is continued by another run of this process.
   };
 
-  // If it is allowed, the writer uses the standard bucket once two zonal buckets have not answered
-  // for `delay`, and then without that delay until they do. Otherwise it waits for them, since they
-  // may hold the segments of another run of this process (S96).
+  // If it is allowed, the writer's quorum is all three buckets, and it also writes each segment to
+  // the standard bucket once any bucket holds it. That write replaces the quorum once a bucket has
+  // not answered for at most `delay`, until all answer again. Otherwise the writer waits for two
+  // buckets, and reports their absence after `delay` (S96).
   struct Fallback {
     bool is_allowed = false;
     Duration delay;
@@ -34,6 +38,11 @@ class ZonalLog {
 
   ZonalLog(PoolAccess& standard, BucketSet& set, LogId log, Fallback fallback);
 
+  ObjectKind GetSegmentKind() const {
+    return fallback_.is_allowed ? kAllCopiesSegmentKind : ObjectKind::kSegment;
+  }
+
+  // The segment must have been encoded with that kind.
   Task<WriteOutcome> WriteSegment(Attempt attempt);
 
   // All segments before `position` are durable. Later writes store that in the mirrors.
@@ -50,6 +59,7 @@ class ZonalLog {
   // Each bucket votes true, or false if the log has ended.
   using Votes = FanOut<bool>;
 
+  bool IsDecided(const Votes& votes) const;
   Task<Status> CreateMirror(size_t index);
   Task<Status> WaitForMirror(size_t index);
   bool IsOwnAndOpen(const pb::Head& mirror) const;
@@ -59,13 +69,19 @@ class ZonalLog {
   Future<Status> StartPositionUpdate(size_t index);
   Task<Status> WaitForMirroredPosition(size_t index, uint64_t sequence);
   Task<Result<bool>> WriteCopy(size_t index, Attempt attempt);
+  Task<Result<bool>> VoteForSegment(size_t index, Attempt attempt, Future<bool> has_copy);
   template <typename RequestVote>
   Task<Result<bool>> RepeatUntilVote(size_t index, RequestVote request_vote);
-  Task<WriteOutcome> WriteStandardCopy(Attempt attempt);
+  Task<WriteOutcome> WriteStandardCopy(Attempt attempt, Future<bool> has_copy);
+  Task<> WaitForStandardWrites(size_t max_write_count);
   Task<WriteOutcome> WaitForVotes(Votes& votes);
   Task<WriteOutcome> CheckMirrors();
 
-  // Returns false if the fallback is allowed and `is_decided` does not hold in time.
+  // Records a missing quorum if `is_decided` does not hold in time.
+  template <typename T, typename Predicate>
+  Task<> WaitForTimelyQuorum(FanOut<T>& results, Predicate is_decided);
+  // Returns false if the fallback is allowed, `is_decided` does not hold in time, and a bucket has
+  // answered.
   template <typename T, typename Predicate>
   Task<bool> WaitBeforeFallback(FanOut<T>& results, Predicate is_decided);
   void RecordMissingQuorum();
@@ -75,8 +91,9 @@ class ZonalLog {
   BucketSet& set_;
   const LogId log_;
   const Fallback fallback_;
+  const size_t quorum_ = fallback_.is_allowed ? kZonalBucketCount : kZonalQuorum;
   pb::Head proposed_;
-  bool lacks_quorum_ = false;  // Only the answers of two buckets end it.
+  bool lacks_quorum_ = false;  // Only the answers of a quorum end it.
   Condition quorum_lost_;
   std::array<bool, kZonalBucketCount> has_mirror_{};
   std::array<uint64_t, kZonalBucketCount> mirrored_positions_{};
@@ -85,6 +102,8 @@ class ZonalLog {
   SingleFlight<size_t> mirror_creations_{runtime_};
   SingleFlight<size_t> position_updates_{runtime_};
   TaskScope requests_{runtime_};
+  // Each runs the write of one proven segment to the standard bucket. The oldest is the first.
+  std::vector<std::shared_ptr<TaskScope>> standard_writes_;
 };
 
 }  // namespace deed

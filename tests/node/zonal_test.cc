@@ -10,6 +10,7 @@
 #include "repair/repair.h"
 #include "tests/node/cluster_fixture.h"
 #include "zonal/cleanup.h"
+#include "zonal/slot_reader.h"
 #include "zonal/zonal_config.h"
 #include "zonal/zonal_log.h"
 
@@ -218,7 +219,7 @@ TEST_F(ZonalTest, LeaderShrinksItsSegmentsIfTheBucketsRejectTheirSize) {
   EXPECT_EQ(Fetch(node, "a"), content);
 }
 
-// Only the writer has the option, as if the others read a log of version 0.4.0.
+// Only the writer has the option.
 TEST_F(ZonalTest, LeaderUsesTheStandardBucketWhileTwoBucketsAreDown) {
   sim::SimNode& first = StartNodeWithFallback("first");
   EXPECT_THAT(Publish(first, "table", "a", "zonal"), IsCommitted());
@@ -689,6 +690,149 @@ TEST_F(RestoredZonalWriterTest, DoesNotCombineCopiesFromBeforeAndAfterADeletion)
   GetBucket(2).SetFaults({{.key_prefix = GetDirectory() + GetHeadKey(log_),
                            .methods = {kPut},
                            .error_before_apply = 1}});
+  EXPECT_EQ(node_.Run(outcome.Take()), WriteOutcome::kEnded);
+}
+
+// The standard bucket with the permissions of a reader.
+class WriteDenyingStore final : public ObjectStore {
+ public:
+  explicit WriteDenyingStore(ModelServer& server) : store_(server) {}
+
+  Task<Result<VersionToken>> Put(PutRequest /*request*/, TimePoint /*deadline*/) override {
+    co_return denial_;
+  }
+  Task<Result<GetReply>> Get(GetRequest request, TimePoint deadline) override {
+    return store_.Get(std::move(request), deadline);
+  }
+  Task<Result<ListReply>> List(ListRequest request, TimePoint deadline) override {
+    return store_.List(std::move(request), deadline);
+  }
+  Task<Result<std::vector<DeleteFailure>>> Delete(std::vector<std::string> /*keys*/,
+                                                  TimePoint /*deadline*/) override {
+    co_return denial_;
+  }
+  Task<Result<bool>> IsVersioningEnabled(TimePoint /*deadline*/) override { co_return denial_; }
+  Task<Result<std::vector<LifecycleRule>>> ListDestructiveRules(TimePoint /*deadline*/) override {
+    co_return denial_;
+  }
+
+ private:
+  ModelStore store_;
+  const Status denial_{StatusCode::kPermissionDenied, "denied"};
+};
+
+class RestoredFallbackWriterTest : public RestoredZonalWriterTest {
+ protected:
+  RestoredFallbackWriterTest() { RunFor(100ms); }
+
+  Task<WriteOutcome> WriteFirstSlot(ZonalLog& life, std::string metadata) {
+    ObjectBody body{life.GetSegmentKind(), std::move(metadata)};
+    return life.WriteSegment(
+        Attempt::Create(key_, std::move(body), node_.pool().CreateAttemptId()));
+  }
+
+  // The second life reaches only the bucket that has no segment of the first.
+  WriteOutcome WriteSecondSegment() {
+    RunFor(2s);
+    cluster_.server().SetFaults({});
+    CutOff(0);
+    CutOff(1);
+    GetBucket(2).SetFaults({});
+    const WriteOutcome outcome = node_.Run(WriteFirstSlot(later_life_, "second"));
+    RunFor(2s);
+    cluster_.zonal_buckets().SetFaults({});
+    return outcome;
+  }
+
+  std::string ReadFirstSlot() {
+    const Result<ObjectMetadata> object =
+        node_.Run(ReadMetadata(node_.pool(), key_, GetDeadline()));
+    return object.ok() ? object->metadata : object.status().message();
+  }
+
+  std::string ReadFirstSlotWithoutWrites(Duration timeout) {
+    WriteDenyingStore store(cluster_.server());
+    PoolAccess pool{node_.runtime(), store};
+    const Result<GetReply> reply = node_.Run(ReadDecidedSlot(
+        pool, **store_.GetSet(1), {.key = key_}, node_.runtime().GetTime() + timeout));
+    return reply.ok() ? *DecodeMetadata(reply->body, *DecodeTrailer(reply->body))
+                      : std::string(GetCodeName(reply.code()));
+  }
+
+  void RejectStandardCopy() {
+    cluster_.server().SetFaults({{.key_prefix = key_, .methods = {kPut}, .error_before_apply = 1}});
+  }
+
+  const LogId fallback_log_ = CreateLogId(uint64_t{1} << 61, 1);
+  const std::string key_ = ObjectId::ForSegment(fallback_log_, 0).ToKey();
+  ZonalLog earlier_life_{store_.standard(), **store_.GetSet(1), fallback_log_, {true, 2s}};
+  ZonalLog later_life_{store_.standard(), **store_.GetSet(1), fallback_log_, {true, 2s}};
+};
+
+TEST_F(RestoredFallbackWriterTest, FindsTheSegmentThatItsFirstLifeHasAcknowledged) {
+  CutOff(2, {kPut});
+  EXPECT_NE(node_.Run(WriteFirstSlot(earlier_life_, "first")), WriteOutcome::kEnded);
+  EXPECT_EQ(WriteSecondSegment(), WriteOutcome::kEnded);
+  EXPECT_EQ(ReadFirstSlot(), "first");
+}
+
+TEST_F(RestoredFallbackWriterTest, ReaderPrefersItsSegmentToTwoUnacknowledgedCopies) {
+  CutOff(2, {kPut});
+  RejectStandardCopy();
+  const TimePoint deadline = node_.runtime().GetTime() + 5s;
+  EXPECT_FALSE(node_.Run(
+      RunWithDeadline(node_.runtime(), WriteFirstSlot(earlier_life_, "first"), deadline)));
+  EXPECT_EQ(WriteSecondSegment(), WriteOutcome::kUnchecked);
+  CutOff(2);
+  EXPECT_EQ(ReadFirstSlot(), "second");
+}
+
+TEST_F(RestoredFallbackWriterTest, ReaderWithoutWriteAccessWaitsForTheStandardCopy) {
+  RejectStandardCopy();
+  EXPECT_EQ(node_.Run(WriteFirstSlot(earlier_life_, "first")), WriteOutcome::kChecked);
+  CutOff(2);
+  EXPECT_EQ(ReadFirstSlotWithoutWrites(2s), "unavailable");
+  cluster_.server().SetFaults({});
+  EXPECT_EQ(ReadFirstSlotWithoutWrites(1min), "first");
+}
+
+TEST_F(RestoredFallbackWriterTest, ReaderWithoutWriteAccessWaitsForASlowThirdBucket) {
+  RejectStandardCopy();
+  EXPECT_EQ(node_.Run(WriteFirstSlot(earlier_life_, "first")), WriteOutcome::kChecked);
+  GetBucket(2).SetFaults({{.latency_multiplier = 100}});
+  EXPECT_EQ(ReadFirstSlotWithoutWrites(1min), "first");
+}
+
+TEST_F(RestoredFallbackWriterTest, CheckpointWaitsForTheStandardCopy) {
+  RejectStandardCopy();
+  EXPECT_EQ(node_.Run(WriteFirstSlot(earlier_life_, "first")), WriteOutcome::kChecked);
+  TaskScope scope(node_.runtime());
+  const auto is_mirrored = SpawnFuture(scope, earlier_life_.MirrorCheckpoint(1, 0));
+  RunFor(10s);
+  EXPECT_FALSE(is_mirrored.IsReady());
+  cluster_.server().SetFaults({});
+  EXPECT_TRUE(node_.Run(is_mirrored.Take()));
+  EXPECT_TRUE(cluster_.server().objects().Get(key_).ok());
+}
+
+TEST_F(RestoredFallbackWriterTest, SegmentSurvivesTheLossOfOneOfItsThreeCopies) {
+  EXPECT_EQ(node_.Run(WriteFirstSlot(earlier_life_, "first")), WriteOutcome::kChecked);
+  ASSERT_TRUE(GetBucket(0).objects().Delete(GetDirectory() + key_).ok());
+  EXPECT_EQ(ReadFirstSlot(), "first");
+}
+
+TEST_F(RestoredFallbackWriterTest, WaitsForOneZonalBucket) {
+  EXPECT_EQ(node_.Run(WriteFirstSlot(earlier_life_, "first")), WriteOutcome::kChecked);
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    CutOff(index);
+  }
+  EXPECT_EQ(node_.Run(later_life_.CheckSlot(key_, node_.runtime().GetTime() + 5s)).code(),
+            StatusCode::kUnavailable);
+  TaskScope scope(node_.runtime());
+  const auto outcome = SpawnFuture(scope, WriteFirstSlot(later_life_, "second"));
+  RunFor(1min);
+  ASSERT_FALSE(outcome.IsReady());
+  GetBucket(0).SetFaults({});
   EXPECT_EQ(node_.Run(outcome.Take()), WriteOutcome::kEnded);
 }
 

@@ -12,9 +12,11 @@ using ::testing::SizeIs;
 
 class ZonalGapTest : public ::testing::Test, public RepairCluster {
  protected:
-  sim::SimNode& StartWriter() {
+  explicit ZonalGapTest(bool allows_fallback = false) : writer_(StartWriter(allows_fallback)) {}
+
+  sim::SimNode& StartWriter(bool allows_fallback) {
     cluster.EnableZonalLogs();
-    GetConfig().options.allows_zonal_fallback = true;
+    GetConfig().options.allows_zonal_fallback = allows_fallback;
     GetConfig().tuning.leader.adoption_checkpoint_delay = 60min;
     return cluster.StartNode("writer");
   }
@@ -57,9 +59,15 @@ class ZonalGapTest : public ::testing::Test, public RepairCluster {
     return node.Run(node.core().Resolve({"table", std::move(name)})).code();
   }
 
-  sim::SimNode& writer_ = StartWriter();
+  sim::SimNode& writer_;
   const LogId log_ = GetLog(writer_);
   int next_slot_ = 0;
+};
+
+// Only a writer with the fallback continues while two mirrors reject its writes.
+class FallbackGapTest : public ZonalGapTest {
+ protected:
+  FallbackGapTest() : ZonalGapTest(/*allows_fallback=*/true) {}
 };
 
 TEST_F(ZonalGapTest, LongGapIsCorruptUntilADiscard) {
@@ -92,7 +100,7 @@ TEST_F(ZonalGapTest, OneCurrentMirrorOfTwoReachableOnesShowsTheGap) {
             StatusCode::kCorrupt);
 }
 
-TEST_F(ZonalGapTest, RepairListsALostEndThatOnlyTheSlowestMirrorShows) {
+TEST_F(FallbackGapTest, RepairListsALostEndThatOnlyTheSlowestMirrorShows) {
   PublishParts(1);
   RejectMirrorWrites(0);
   RejectMirrorWrites(1);
@@ -105,7 +113,7 @@ TEST_F(ZonalGapTest, RepairListsALostEndThatOnlyTheSlowestMirrorShows) {
   EXPECT_THAT(Repair({.verify_data = true}).remaining_problems, IsEmpty());
 }
 
-TEST_F(ZonalGapTest, GapIsReportedAlthoughTheMirrorsRejectedWrites) {
+TEST_F(FallbackGapTest, GapIsReportedAlthoughTheMirrorsRejectedWrites) {
   PublishParts(1);
   for (size_t index = 0; index < kZonalBucketCount; ++index) {
     RejectMirrorWrites(index);
