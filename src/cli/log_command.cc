@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <set>
@@ -73,24 +74,46 @@ Status PrintLogEntries(const CommonOptions& options, const LogArguments& argumen
   return WriteBytes(stdout, "standard output", text);
 }
 
-// Returns entries for the drops that can still be undone, and that precede `first_page` of the log.
-// Their receipts outlast the segments from which the log is read.
-Result<Json> ListEarlierDrops(Client& client, const std::string& namespace_name,
-                              const Json& first_page) {
-  std::set<std::string> logged_ids;
-  for (const Json& entry : first_page) {
-    logged_ids.insert(GetString(entry, "operation_id"));
+// The drops that can still be undone, oldest first. Their receipts outlast the segments from which
+// the log is read, and older segments may outlast theirs.
+class UndoableDrops {
+ public:
+  UndoableDrops(Client& client, std::string namespace_name, const Json& drops)
+      : client_(client), namespace_name_(std::move(namespace_name)) {
+    drops_.assign(drops.begin(), drops.end());
+    std::ranges::sort(drops_, {}, [](const Json& drop) { return drop.value("time_ms", Json()); });
   }
-  DEED_ASSIGN_OR_RETURN(Json views, client.ListViews(namespace_name));
-  Json entries = Json::array();
-  for (Json& drop : views["drops"]) {
+
+  // Returns `page` with entries for the drops that precede one of its entries, and that no page has
+  // had. The empty page, which ends the log, gets all remaining ones.
+  Result<Json> AddMissingEntries(Json page) {
+    std::set<std::string> logged_ids;
+    for (const Json& entry : page) {
+      logged_ids.insert(GetString(entry, "operation_id"));
+    }
+    std::erase_if(drops_, [&](const Json& drop) {
+      return logged_ids.contains(GetString(drop, "operation_id"));
+    });
+    Json entries = Json::array();
+    for (Json& entry : page) {
+      while (!drops_.empty() && drops_.front()["time_ms"] < entry.value("commit_time_ms", Json())) {
+        DEED_RETURN_IF_ERROR(MoveOldestDrop(entries));
+      }
+      entries.push_back(std::move(entry));
+    }
+    while (page.empty() && !drops_.empty()) {
+      DEED_RETURN_IF_ERROR(MoveOldestDrop(entries));
+    }
+    return entries;
+  }
+
+ private:
+  Status MoveOldestDrop(Json& entries) {
+    Json drop = std::move(drops_.front());
+    drops_.pop_front();
     const std::string id_text = GetString(drop, "operation_id");
     DEED_ASSIGN_OR_RETURN(const OperationId id, OperationId::Parse(id_text));
-    if (logged_ids.contains(id_text) ||
-        (!first_page.empty() && drop["time_ms"] > first_page[0].value("commit_time_ms", Json()))) {
-      continue;
-    }
-    DEED_ASSIGN_OR_RETURN(const Json outcome, client.WaitForOperation({namespace_name, id}));
+    DEED_ASSIGN_OR_RETURN(const Json outcome, client_.WaitForOperation({namespace_name_, id}));
     for (const Json& prefix : drop["prefixes"]) {
       entries.push_back({{"operation_id", id_text},
                          {"principal", GetString(outcome, "principal")},
@@ -99,22 +122,27 @@ Result<Json> ListEarlierDrops(Client& client, const std::string& namespace_name,
                          {"removed", Json::array()},
                          {"dropped_prefix", prefix}});
     }
+    return {};
   }
-  return entries;
-}
+
+  Client& client_;
+  const std::string namespace_name_;
+  std::deque<Json> drops_;
+};
 
 Result<ExitCode> PrintLog(const CommonOptions& options, const LogArguments& arguments) {
   DEED_ASSIGN_OR_RETURN(const auto client, CreateReadClient(options));
+  // A drop that is listed after the first page may be later than the end of the log.
+  DEED_ASSIGN_OR_RETURN(Json views, client->ListViews(arguments.namespace_name));
+  UndoableDrops drops(*client, arguments.namespace_name, views["drops"]);
   ChangeRequest request{
       .namespace_name = arguments.namespace_name, .timeout = options.timeout, .reads_log = true};
-  DEED_ASSIGN_OR_RETURN(Json page, client->ReadChanges(request));
-  DEED_ASSIGN_OR_RETURN(Json drops,
-                        ListEarlierDrops(*client, request.namespace_name, page["changes"]));
-  DEED_RETURN_IF_ERROR(PrintLogEntries(options, arguments, std::move(drops)));
-  while (!page["changes"].empty()) {
-    DEED_RETURN_IF_ERROR(PrintLogEntries(options, arguments, std::move(page["changes"])));
+  for (bool is_last_page = false; !is_last_page;) {
+    DEED_ASSIGN_OR_RETURN(Json page, client->ReadChanges(request));
+    is_last_page = page["changes"].empty();
+    DEED_ASSIGN_OR_RETURN(Json entries, drops.AddMissingEntries(std::move(page["changes"])));
+    DEED_RETURN_IF_ERROR(PrintLogEntries(options, arguments, std::move(entries)));
     request.after = GetString(page, "revision");
-    DEED_ASSIGN_OR_RETURN(page, client->ReadChanges(request));
   }
   return ExitCode::kSuccess;
 }

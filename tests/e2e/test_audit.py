@@ -1,8 +1,11 @@
 """The principal of a transaction, `deed log`, and the permission for permanent drops."""
 
 import contextlib
+import http.server
 import json
+import threading
 import time
+import urllib.parse
 
 import pytest
 from access_fixtures import TokenClient, run_extra_node, write_access_file
@@ -151,6 +154,50 @@ def test_log_keeps_a_drop_after_the_retention_period(start_cluster):
     assert_drop_is_logged()
     wait_until(lambda: not node.request("GET", format_path("t", "log")).json["changes"])
     assert_drop_is_logged()
+
+
+def test_log_fills_its_gaps_with_undoable_drops():
+    """A mock node has lost the entries at the times 2, 4 and 7, and kept the drop at time 5."""
+    ids = {time_ms: create_operation_id() for time_ms in range(1, 8)}
+
+    def create_page(revision, *times_ms):
+        entries = [
+            {"operation_id": ids[time_ms], "commit_time_ms": time_ms, "added": [], "removed": []}
+            for time_ms in times_ms
+        ]
+        return {"changes": entries, "revision": revision}
+
+    pages = {"": create_page("a", 1, 3), "a": create_page("b", 5, 6), "b": create_page("b")}
+    drops = [
+        {"operation_id": ids[time_ms], "time_ms": time_ms, "prefixes": [""]}
+        for time_ms in (7, 5, 4, 2)
+    ]
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            url = urllib.parse.urlsplit(self.path)
+            after = dict(urllib.parse.parse_qsl(url.query)).get("after", "")
+            replies = {"log": pages[after], "views": {"views": [], "drops": drops}}
+            name = url.path.rpartition("/")[2]
+            reply = replies.get(name, {"outcome": "committed", "operation_id": name, "parts": []})
+            body = json.dumps(reply).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.send_header("Deed-After", after)
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            result = run_deed(
+                "log", "t", "--json", "--node", f"http://127.0.0.1:{server.server_port}"
+            )
+        finally:
+            server.shutdown()
+    entries = [json.loads(line) for line in result.stdout.splitlines()]
+    assert [entry["operation_id"] for entry in entries] == list(ids.values())
 
 
 @pytest.mark.parametrize("kind", ["drop", "delete_namespace"])
