@@ -231,7 +231,6 @@ class Round {
       RemoveFoldedCorrections(announced_, state);
       state.set_commit_clock_ms(state.clock_ms());
       UpdatePoolPeriods(periods, state);
-      InitializeMinClaimedTimestamp(state);
       state.clear_round_blocker();
       state.set_round_duration_ms(ToMilliseconds(runtime_.GetTime() - start_time_));
       return true;
@@ -281,15 +280,6 @@ class Round {
       }
     }
     return periods;
-  }
-
-  // S48. The upgrade has fenced the versions that logged no claims.
-  void InitializeMinClaimedTimestamp(pb::CollectorState& state) const {
-    constexpr uint64_t kMaxCallerClockErrorMs = 3'600'000;
-    if (!state.has_min_claimed_timestamp_ms()) {
-      state.set_min_claimed_timestamp_ms(actor_.pool.clocks.GetMaxTimeMs() +
-                                         kMaxCallerClockErrorMs);
-    }
   }
 
   Task<Status> Stop(std::string reason) {

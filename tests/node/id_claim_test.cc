@@ -54,9 +54,12 @@ class IdClaimTest : public ::testing::Test {
   }
 
   // The pool then looks like one that a version without claims has created.
-  void ClearMinClaimedTimestamp() {
-    const auto update = [](pb::CollectorState& state) {
+  void SetMinClaimedTimestamp(std::optional<uint64_t> timestamp_ms) {
+    const auto update = [&](pb::CollectorState& state) {
       state.clear_min_claimed_timestamp_ms();
+      if (timestamp_ms) {
+        state.set_min_claimed_timestamp_ms(*timestamp_ms);
+      }
       return true;
     };
     sim::SimNode& node = GetNode();
@@ -226,17 +229,29 @@ TEST_F(IdClaimTest, AnAbortDoesNotRefuseACommitOfAVersionWithoutClaims) {
   ASSERT_THAT(Publish(node, "t", "part"), IsCommitted());
   const OperationId id = CreateId();
   ExecuteInHome({Rename{"t", "part", "part", "detached"}}, id);
-  ClearMinClaimedTimestamp();
+  SetMinClaimedTimestamp(std::nullopt);
   ASSERT_TRUE(node.Run(node.core().RunCollector({}, node.runtime().GetTime() + 600s)).ok());
   EXPECT_EQ(Abort("t", id).code(), StatusCode::kInvalidArgument);
   EXPECT_EQ(Wait("t", id).code(), StatusCode::kInvalidArgument);
   EXPECT_THAT(ExpectOutcome(Abort("detached", id)), IsCommitted());
   EXPECT_THAT(ExpectOutcome(Abort("t", CreateId())), IsRefused(Reason::kAborted));
+}
 
-  const OperationId later_id =
-      OperationId::Create(CreateId().GetTimestampMs() + 7'200'000, id.bytes);
-  EXPECT_THAT(ExpectOutcome(Abort("t", later_id)), IsRefused(Reason::kAborted));
-  EXPECT_EQ(cluster_.GetCounters()["node.unclaimed_commit_searches"], 3);
+// The caller's clock is a week ahead, and a round of 0.5.0 has stored its own time plus an hour.
+TEST_F(IdClaimTest, AnAbortDoesNotRefuseSuchACommitWithALaterTimestamp) {
+  ASSERT_THAT(Publish(GetNode(), "t", "part"), IsCommitted());
+  const OperationId current_id = CreateId();
+  const OperationId id =
+      OperationId::Create(current_id.GetTimestampMs() + 7 * 86'400'000, current_id.bytes);
+  ExecuteInHome({Rename{"t", "part", "part", "detached"}}, id);
+  SetMinClaimedTimestamp(current_id.GetTimestampMs() + 3'600'000);
+  EXPECT_EQ(Abort("t", id).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(Wait("t", id).code(), StatusCode::kInvalidArgument);
+}
+
+TEST_F(IdClaimTest, AnAbortInANewPoolSearchesNoOtherNamespace) {
+  EXPECT_THAT(ExpectOutcome(Abort("t", CreateId())), IsRefused(Reason::kAborted));
+  EXPECT_EQ(cluster_.GetCounters()["node.unclaimed_commit_searches"], 0);
 }
 
 TEST_F(IdClaimTest, ACommitOfTheIdWithOtherContentDoesNotCommitAnUpload) {

@@ -18,7 +18,9 @@ namespace {
 
 constexpr size_t kMaxLookupsInFlight = 64;
 
-Task<Result<bool>> MayLackClaims(PoolAccess& pool, OperationId id, TimePoint deadline) {
+// The timestamp of an id is from its caller's clock, so it does not show which version has executed
+// the operation.
+Task<Result<bool>> MayLackClaims(PoolAccess& pool, TimePoint deadline) {
   const Result<Revision<pb::CollectorState>> state =
       co_await ReadRegister<pb::CollectorState>(pool, kCollectorStateKey, deadline);
   if (state.code() == StatusCode::kCorrupt) {
@@ -26,7 +28,7 @@ Task<Result<bool>> MayLackClaims(PoolAccess& pool, OperationId id, TimePoint dea
   }
   DEED_CO_RETURN_IF_ERROR(state.status());
   co_return !state->value.has_min_claimed_timestamp_ms() ||
-      id.GetTimestampMs() < state->value.min_claimed_timestamp_ms();
+      state->value.min_claimed_timestamp_ms() > 0;
 }
 
 }  // namespace
@@ -100,7 +102,7 @@ Task<Result<Outcome>> OutcomeClient::FollowClaims(OperationRequest request, bool
 Task<Status> OutcomeClient::CheckNoUnclaimedCommit(const OperationRequest& request,
                                                    TimePoint deadline) {
   const OperationId& id = request.operation_id;
-  DEED_CO_ASSIGN_OR_RETURN(const bool may_lack_claims, co_await MayLackClaims(pool_, id, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(const bool may_lack_claims, co_await MayLackClaims(pool_, deadline));
   if (!may_lack_claims) {
     co_return Status();
   }
