@@ -15,6 +15,7 @@
 #include "library/thread_timing.h"
 #include "net/tls_peer_transport.h"
 #include "pool/pool_setup.h"
+#include "routing/writes/operation_validation.h"
 #include "store/s3_store.h"
 
 namespace deed {
@@ -200,6 +201,7 @@ void EmbeddedNode::CommitAsync(Transaction transaction, Callback<Outcome> callba
 }
 
 Task<Result<Outcome>> EmbeddedNode::RunCommit(Transaction transaction) {
+  DEED_CO_RETURN_IF_ERROR(CheckStatedSequences(transaction.mutations, kMaxSequence));
   RequestTrace trace;
   trace.kind = CallKind::kWrite;
   trace.principal = transaction.principal;

@@ -13,6 +13,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "deed/limits.h"
+#include "routing/writes/operation_validation.h"
 #include "runtime/hash.h"
 #include "server/attribute_json.h"
 #include "server/json.h"
@@ -41,6 +42,10 @@ Result<PlainPart> DecodePart(const Json& line, const std::string& export_id) {
                  .ttl_ms = line.value("ttl_ms", uint64_t{0}),
                  .sequence = line.value("sequence", uint64_t{0})};
   DEED_RETURN_IF_ERROR(ValidateFilePath(part.location));
+  if (part.sequence > kMaxImportedSequence) {
+    return MakeError(StatusCode::kCorrupt, "sequence is {}; it must be 0 to {}", part.sequence,
+                     kMaxImportedSequence);
+  }
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
   part.attributes = DecodeAttributes(line.at("attributes")).value();
   uint64_t part_size = 0;

@@ -5,6 +5,7 @@
 
 #include "base/names.h"
 #include "deed/limits.h"
+#include "routing/writes/operation_validation.h"
 #include "s3_server/object_headers.h"
 #include "server/access_control.h"
 #include "server/error_encoding.h"
@@ -159,7 +160,7 @@ Task<Status> HandleTransaction(ApiRequest& request) {
                           QuoteText(upload_id));
     }
   }
-  DEED_CO_RETURN_IF_ERROR(CheckStatedSequences(mutations));
+  DEED_CO_RETURN_IF_ERROR(CheckStatedSequences(mutations, kMaxHttpSequence));
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
                            co_await Commit(request, std::move(mutations), upload_ids));
   for (const std::string& upload_id : upload_ids) {

@@ -159,22 +159,6 @@ Result<std::vector<Mutation>> DecodeMutations(const Json& transaction,
   return mutations;
 }
 
-Status CheckStatedSequences(const std::vector<Mutation>& mutations) {
-  constexpr uint64_t kMaxStatedSequence = uint64_t{1} << 53;
-  for (size_t index = 0; index < mutations.size(); ++index) {
-    const auto* put = std::get_if<Put>(&mutations[index]);
-    const auto* clone = std::get_if<Clone>(&mutations[index]);
-    const uint64_t sequence =
-        std::max(put == nullptr ? 0 : put->sequence, clone == nullptr ? 0 : clone->sequence);
-    if (sequence > kMaxStatedSequence) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "mutations[{}]: sequence is {}; it must be 0 to {}", index, sequence,
-                       kMaxStatedSequence);
-    }
-  }
-  return {};
-}
-
 Result<Snapshot> DecodeSnapshot(const std::string& namespace_name, const Json& body) {
   FieldReader fields(body);
   Snapshot snapshot{namespace_name, fields.ReadRequired("to_namespace")};

@@ -19,10 +19,6 @@ Result<std::vector<Mutation>> DecodeMutations(const Json& transaction,
                                               const UploadFinder& find_upload);
 
 // Decodes {"to_namespace": ...}.
-// Fails if a sequence is near kMaxSequence. The later parts of its table would get ones that no
-// backup or restore can state, so one token could stop the backups of the whole pool.
-Status CheckStatedSequences(const std::vector<Mutation>& mutations);
-
 Result<Snapshot> DecodeSnapshot(const std::string& namespace_name, const Json& body);
 
 Result<RestoreRequest> DecodeRestore(const std::string& namespace_name, const Json& body);

@@ -37,6 +37,27 @@ bool RecreatesNamespace(const pb::Operation& operation, const ShareMap& shares) 
   });
 }
 
+// A deletion limits its namespace to one shard, so a join follows at once. Until then, the
+// delimiter must not change (S141), but the caller has no part that depends on it.
+Status CheckNoPendingJoin(const pb::Operation& operation, const pb::Receipt& receipt,
+                          const ShareMap& shares) {
+  if (receipt.refusal() != pb::Receipt::DELIMITER_IN_USE) {
+    return {};
+  }
+  const pb::Mutation& mutation = operation.mutations(static_cast<int>(receipt.mutation_index()));
+  for (const auto& [shard, share] : shares) {
+    const std::string_view name = GetNamespaceOfShard(shard.namespace_name());
+    if (share.locked.properties().is_deleted() && GetShardNumber(shard.namespace_name()) > 0 &&
+        (name == mutation.source_namespace() || name == mutation.target_namespace())) {
+      return MakeError(StatusCode::kUnavailable,
+                       "the shards of the deleted namespace {} must be joined before its "
+                       "shard_key_delimiter can change",
+                       QuoteText(name));
+    }
+  }
+  return {};
+}
+
 // S74. Each of these shares logs a change with its resolution.
 void AddPartnerIds(ShareMap& shares) {
   std::set<std::string> changed_shards;
@@ -79,6 +100,7 @@ Task<Status> DistributedTransaction::RunRounds(const PeerRequest& request,
   // S69: later than the transactions that it has waited for.
   input.time_ms = std::max(input.time_ms, try_.CreateTimestampMs());
   DEED_CO_RETURN_IF_ERROR(co_await PlanOperation(operation, std::move(input), maps));
+  DEED_CO_RETURN_IF_ERROR(CheckNoPendingJoin(operation, receipt_, try_.shares()));
   AddPartnerIds(try_.shares());
   const bool has_lasting_condition =
       std::ranges::any_of(operation.mutations(), HasLastingCondition);

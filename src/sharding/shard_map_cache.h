@@ -10,7 +10,8 @@
 namespace deed {
 
 // The newest known maps of the namespaces that have been split. A map is a hint: each shard checks
-// requests against its own.
+// requests against its own. No map is evicted, because a call keeps the number of a generation
+// while it is suspended, and then looks that generation up.
 class ShardMapCache {
  public:
   // The reference is valid until the next Update.
@@ -26,16 +27,11 @@ class ShardMapCache {
 
   void Update(std::string_view namespace_name, const pb::ShardMap& map) {
     if (GetCurrentGeneration(map) > GetCurrentGeneration(Get(namespace_name))) {
-      if (maps_.size() >= kMaxMapCount) {
-        maps_.clear();
-      }
       maps_[std::string(namespace_name)] = map;
     }
   }
 
  private:
-  static constexpr size_t kMaxMapCount = 10'000;
-
   std::map<std::string, pb::ShardMap, std::less<>> maps_;
 };
 

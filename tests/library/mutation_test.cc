@@ -34,6 +34,14 @@ class MutationTest : public NodeFixture {
   std::unique_ptr<Node> node_ = OpenNode();
 };
 
+TEST_F(MutationTest, AStatedSequenceLeavesRoomForThoseOfLaterParts) {
+  Put put{.namespace_name = kNamespace, .name = "part", .is_empty = true};
+  put.sequence = kMaxSequence + 1;
+  EXPECT_EQ(node_->Commit({{put}}).code(), StatusCode::kInvalidArgument);
+  put.sequence = kMaxSequence;
+  EXPECT_EQ(Commit({put}).kind, OutcomeKind::kCommitted);
+}
+
 TEST_F(MutationTest, ConcatenateJoinsFilesAtUnevenOffsets) {
   std::string joined(5 * kMiB + 100, '\0');
   for (size_t index = 0; index < joined.size(); ++index) {

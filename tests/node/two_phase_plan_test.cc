@@ -1,6 +1,8 @@
 // Transactions with two phases must have the effects of a single record, on virtual time.
+#include "deed/limits.h"
 #include "format/keys.h"
 #include "format/shard_name.h"
+#include "node/node_components.h"
 #include "pool/shard_id.h"
 #include "tests/node/cluster_fixture.h"
 
@@ -84,6 +86,48 @@ TEST_F(TwoPhasePlanTest, AStatedSequenceRaisesTheSequencesOfAllShards) {
     EXPECT_GT(Publish(*first_, "table", fmt::format("later{}", index)).parts.at(0).sequence,
               copy.sequence);
   }
+}
+
+// As a backup, a restore or an import does.
+TEST_F(TwoPhasePlanTest, ACopyStatesASequenceThatFollowsTheLargestOneOfACaller) {
+  Put put = CreateEmptyPut("table", "stated");
+  put.sequence = kMaxSequence;
+  ASSERT_THAT(Commit(*first_, {{put}}), IsCommitted());
+  Put copy = CreateEmptyPut("copy", "later");
+  copy.sequence = Publish(*first_, "table", "later").parts.at(0).sequence;
+  ASSERT_GT(copy.sequence, kMaxSequence);
+  EXPECT_THAT(Commit(*first_, {{copy}}), IsCommitted());
+  EXPECT_EQ(ListSequences("copy")["later"], copy.sequence);
+}
+
+TEST_F(TwoPhasePlanTest, AViewOpensWhileItsNodeLearnsManyMaps) {
+  const BackgroundLoad load(*first_, "table");
+  cluster_.scheduler().RunFor(10s);
+  ShardMapCache& maps = first_->core().components().shard_maps;
+  const pb::ShardMap map = maps.Get("table");
+  ASSERT_GT(map.generations_size(), 0);
+  const auto view = SpawnFuture(first_->tasks(), first_->core().OpenView({"table"}));
+  for (int count = 0; count < 20'000; ++count) {
+    maps.Update(std::to_string(count), map);
+    cluster_.scheduler().RunFor(count % 10'000 == 0 ? 100us : 0us);
+    ASSERT_GE(maps.Get("table").generations_size(), map.generations_size());
+  }
+  cluster_.scheduler().RunFor(10s);
+  EXPECT_TRUE(view.Get().ok());
+}
+
+TEST_F(TwoPhasePlanTest, ADeletedSplitTableIsCreatedAgainWithAnotherDelimiter) {
+  {
+    const BackgroundLoad load(*first_, "table");
+    cluster_.scheduler().RunFor(10s);
+  }
+  ASSERT_GT(cluster_.GetCounters().at("shard.splits"), 0);
+  const SetProperties creation{"table", {.shard_key_delimiter = "_"}};
+  ASSERT_THAT(Commit(*first_, {{creation}}), IsRefused(Reason::kDelimiterInUse));
+  ASSERT_THAT(Commit(*first_, {{DeleteNamespace{"table"}}}), IsCommitted());
+  ASSERT_EQ(cluster_.GetCounters()["shard.joins"], 0);
+  EXPECT_THAT(Commit(*first_, {{creation}}), IsCommitted());
+  EXPECT_EQ(cluster_.GetCounters()["shard.joins"], 1);
 }
 
 TEST_F(TwoPhasePlanTest, AnExchangeGivesThePropertiesDifferentVersions) {

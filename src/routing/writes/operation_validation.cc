@@ -160,11 +160,26 @@ Status ValidateMutation(const pb::Mutation& mutation) {
     return MakeError(StatusCode::kInvalidArgument, "ttl_ms is {}; it must be 0 to {}",
                      static_cast<int64_t>(mutation.ttl_ms()), kMaxTtlMs);
   }
-  if (mutation.sequence() > kMaxSequence) {
+  if (mutation.sequence() > kMaxCopiedSequence) {
     return MakeError(StatusCode::kInvalidArgument, "sequence is {}; it must be 0 to {}",
-                     mutation.sequence(), kMaxSequence);
+                     mutation.sequence(), kMaxCopiedSequence);
   }
   return ValidateAttributes(mutation, kMaxAttributeBytes);
+}
+
+Status CheckStatedSequences(const std::vector<Mutation>& mutations, uint64_t max_sequence) {
+  for (size_t index = 0; index < mutations.size(); ++index) {
+    const auto* put = std::get_if<Put>(&mutations[index]);
+    const auto* clone = std::get_if<Clone>(&mutations[index]);
+    const uint64_t sequence =
+        std::max(put == nullptr ? 0 : put->sequence, clone == nullptr ? 0 : clone->sequence);
+    if (sequence > max_sequence) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "mutations[{}]: sequence is {}; it must be 0 to {}", index, sequence,
+                       max_sequence);
+    }
+  }
+  return {};
 }
 
 // The delimiter by which the parts are divided among shards must move with them, so new properties
