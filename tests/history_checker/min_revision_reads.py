@@ -3,6 +3,7 @@
 import random
 
 from api_client import get_content, get_path
+from planted_faults import revision_start_times
 from recorder import get_versions
 
 MAX_NAME_COUNT = 12
@@ -14,6 +15,9 @@ class MinRevisionReader:
     def __init__(self, recorder, namespace, revision, start_time, operation_id=None):
         self.recorder, self.namespace, self.revision = recorder, namespace, revision
         self.start_time, self.operation_id = start_time, operation_id
+        revision_start_times[revision] = min(
+            start_time, revision_start_times.get(revision, start_time)
+        )
 
     async def send_request(self, method, *segments, body=b"", **query):
         path = get_path(self.namespace, *segments)

@@ -2,6 +2,7 @@
 
 import json
 import re
+import urllib.parse
 
 # The promises of which a run must report at least one.
 PLANTED_FAULTS = {
@@ -19,11 +20,29 @@ PLANTED_FAULTS = {
 first_resolves = {}
 # A time may select one of several states, so its listing can be right without its last part.
 restore_revisions = set()
+# By path: a time by which the version of its first resolve was replaced.
+replacement_times = {}
+# By revision: a time that is not after its instant.
+revision_start_times = {}
+
+
+def find_stale_body(kind, target, reply):
+    """Returns the first resolve of this name, if that is certainly no valid answer now."""
+    path, _, query = target.partition("?")
+    revision = urllib.parse.parse_qs(query).get("min_revision", [None])[0]
+    if revision is None:
+        first_end_time, first_body = first_resolves.setdefault(path, (reply.end, reply.json))
+        if reply.start > first_end_time and reply.json["version"] != first_body["version"]:
+            replacement_times.setdefault(path, reply.end)
+    if (revision is not None) != (kind == "stale_min_revision") or path not in replacement_times:
+        return None
+    min_time = revision_start_times[revision] if revision else reply.start
+    return first_resolves[path][1] if replacement_times[path] < min_time else None
 
 
 def plant_fault(kind, method, target, reply):
     """Returns True if it has changed `reply`."""
-    if reply.status != 200 or ("min_revision" in target) != (kind == "stale_min_revision"):
+    if reply.status != 200 or ("min_revision" in target and kind != "stale_min_revision"):
         return False
     if kind == "wrong_byte" and method == "GET" and "/files/" in target:
         reply.body = bytes([reply.body[0] ^ 1]) + reply.body[1:]
@@ -52,10 +71,8 @@ def plant_fault(kind, method, target, reply):
     ):
         body["parts"].pop()
     elif kind.startswith("stale_") and method == "GET" and re.search(r"/parts/c%2F\d\?", target):
-        first = first_resolves.setdefault(target.partition("?")[0], (reply.end, body))
-        if first[1]["version"] == body["version"] or reply.start < first[0] + 3:
+        if (body := find_stale_body(kind, target, reply)) is None:
             return False
-        body = first[1]
     elif kind == "false_refusal" and method == "PUT" and "/parts/c%2F" in target:
         body = body | {"outcome": "refused", "reason": "upload_lost"}
     elif kind == "other_outcome" and "/operations/" in target and body.get("parts"):
