@@ -264,6 +264,7 @@ void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
     removals.position = header.last_index();
     removals.time_ms = header.time_ms();
     replaced_versions_.AddRemovals(removals, slot);
+    timeline_.RecordRemoval();
   }
 }
 

@@ -92,6 +92,8 @@ class Planner {
       if (IsVisibleChange(change.header) && !change.added.empty()) {
         const auto digest = copy_digests.find(GetNamespaceOfShard(change.header.namespace_name()));
         change.header.set_restored_state_digest(digest == copy_digests.end() ? 0 : digest->second);
+        change.header.set_restore_record_id(
+            digest == copy_digests.end() ? 0 : operation_.drop_fence().restore_record_id());
       }
     }
     return SpendOnRemovedParts() ? std::optional(std::move(changes_)) : std::nullopt;

@@ -22,14 +22,15 @@ pb::Properties::FormerName CreateFormerName(const pb::Properties& properties,
 }  // namespace
 
 std::map<std::string_view, uint64_t> GetRestoredStateDigests(const pb::Operation& operation) {
-  if (operation.has_drop_fence()) {
+  const bool is_import = operation.drop_fence().restored_state_digest() == kImportStateDigest;
+  if (operation.has_drop_fence() && !is_import) {
     return {
         {operation.drop_fence().namespace_name(), operation.drop_fence().restored_state_digest()}};
   }
   std::map<std::string_view, uint64_t> digests;
   for (const pb::Mutation& mutation : operation.mutations()) {
     if (mutation.type() == pb::Mutation::SNAPSHOT || mutation.sequence() != 0) {
-      digests[mutation.target_namespace()] = kUnknownStateDigest;
+      digests[mutation.target_namespace()] = is_import ? kImportStateDigest : kUnknownStateDigest;
     }
   }
   return digests;
@@ -49,8 +50,14 @@ void RecordRestore(uint64_t index, uint64_t state_digest, pb::RestoreHistory& hi
 }
 
 void MergeRestoreHistory(const pb::RestoreHistory& later, pb::RestoreHistory& history) {
-  RecordRestore(later.index(), later.state_digest(), history);
-  history.set_other_index(std::max(history.other_index(), later.other_index()));
+  const auto merge_entries = [](const pb::RestoreHistory& source, pb::RestoreHistory& target) {
+    RecordRestore(source.index(), source.state_digest(), target);
+    target.set_other_index(std::max(target.other_index(), source.other_index()));
+  };
+  merge_entries(later, history);
+  if (later.has_records()) {
+    merge_entries(later.records(), *history.mutable_records());
+  }
 }
 
 pb::RestoreHistory ReadRestoreHistory(const NamespaceState& state) {
@@ -62,6 +69,9 @@ pb::RestoreHistory ReadRestoreHistory(const NamespaceState& state) {
     ParseControlPart(*entry->second, intent);
     if (intent.restored_state_digest() != 0) {
       RecordRestore(UINT64_MAX, intent.restored_state_digest(), history);
+    }
+    if (intent.restore_record_id() != 0) {
+      RecordRestore(UINT64_MAX, intent.restore_record_id(), *history.mutable_records());
     }
   }
   return history;

@@ -15,9 +15,13 @@ namespace deed {
 class NamespaceState;
 
 inline constexpr int kMaxFormerNameCount = 8;
+// The `restored_state_digest` of the fence of an import, which tells its own parts from those of
+// other copies by it (S104).
+inline constexpr uint64_t kImportStateDigest = 2;
 
 // Returns the `state_digest` of `operation` for the restore history, by namespace. Any copy that
-// keeps its sequences, such as a snapshot or an import, counts as the restore of an unknown state.
+// keeps its sequences, such as a snapshot or the import of an export, counts as the restore of an
+// unknown state.
 std::map<std::string_view, uint64_t> GetRestoredStateDigests(const pb::Operation& operation);
 
 // Returns the version index of the latest restore of another state, or 0.

@@ -84,6 +84,10 @@ void Timeline::RecordDrops(const pb::Change& change) {
     RecordRestore(change.last_index(), change.restored_state_digest(),
                   *message_.mutable_restores());
   }
+  if (change.restore_record_id() != 0) {
+    RecordRestore(change.last_index(), change.restore_record_id(),
+                  *message_.mutable_restores()->mutable_records());
+  }
 }
 
 void Timeline::Merge(const pb::Timeline& later) {
@@ -93,6 +97,7 @@ void Timeline::Merge(const pb::Timeline& later) {
   }
   message_.set_move_index(std::max(message_.move_index(), later.move_index()));
   RecordTransfer(later.transfer_index());
+  message_.set_has_removal(message_.has_removal() || later.has_removal());
   RecordFutureTime(later.max_future_time_ms());
   if (later.has_dispute()) {
     AddDispute(later.dispute());

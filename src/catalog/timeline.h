@@ -33,6 +33,7 @@ class Timeline {
   void RecordTransfer(uint64_t index) {
     message_.set_transfer_index(std::max(message_.transfer_index(), index));
   }
+  void RecordRemoval() { message_.set_has_removal(true); }
   void SetClockRecord(const pb::ClockRecord& record) { *message_.mutable_clock_record() = record; }
   void Merge(const pb::Timeline& later);
 
@@ -59,6 +60,12 @@ class Timeline {
   uint64_t GetLastTransactionTimeMs() const;
   // Returns the greatest timestamp that was ahead of a later one, or 0.
   uint64_t max_future_time_ms() const { return message_.max_future_time_ms(); }
+
+  // Returns true if a removal, a replacement, a drop, a transfer or a move was recorded.
+  bool MayHaveLostPart() const {
+    return message_.has_removal() || message_.has_drops() || message_.transfer_index() > 0 ||
+           message_.move_index() > 0;
+  }
 
   // Returns the time of the latest change, or 0.
   uint64_t GetLastTimeMs() const;

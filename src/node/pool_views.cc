@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 #include <tuple>
 #include <utility>
 
 #include "base/names.h"
+#include "catalog/partner_table.h"
 #include "catalog/shard_map.h"
 #include "deed/limits.h"
 #include "format/shard_name.h"
@@ -59,6 +61,8 @@ class PoolViewOpener {
       DEED_CO_RETURN_IF_ERROR(co_await VisitEntries(&PoolViewOpener::VerifyView));
       if (round == 0 || std::ranges::any_of(std::views::values(entries_), &Entry::needs_listing)) {
         DEED_CO_RETURN_IF_ERROR(co_await AddNamespaces());
+      } else {
+        DEED_CO_RETURN_IF_ERROR(co_await AddPartners());
       }
       if (std::ranges::none_of(std::views::values(entries_), &Entry::needs_view)) {
         co_return Status();
@@ -84,26 +88,65 @@ class PoolViewOpener {
     for (Entry& entry : std::views::values(entries_)) {
       entry.needs_listing = false;
     }
-    for (const std::string& prefix : request_.further_prefixes) {
-      DEED_CO_RETURN_IF_ERROR(co_await AddNamespacesWithPrefix(prefix));
-    }
-    co_return co_await AddNamespacesWithPrefix(request_.prefix);
-  }
-
-  Task<Status> AddNamespacesWithPrefix(const std::string& prefix) {
-    ListOptions options{.prefix = prefix, .limit = kMaxListLimit, .include_deleted = true};
-    for (bool is_truncated = true; is_truncated;) {
-      DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
-                               co_await node_.ListNamespaces(options, GetDeadline()));
-      for (const std::string& name : page.namespace_names) {
-        options.start_after = name;
-        if (!request_.is_excluded || !request_.is_excluded(name)) {
-          entries_[name].view.namespace_name = name;
-        }
-      }
-      is_truncated = page.is_truncated;
+    partner_ids_.clear();
+    DEED_CO_ASSIGN_OR_RETURN(const auto names, co_await ListNewNamespaces());
+    for (const std::string& name : names) {
+      AddEntry(name);
     }
     co_return Status();
+  }
+
+  // Adds only the namespaces that may share a transaction with a view. The others are later than
+  // the start of the call, and their views could need ever more namespaces.
+  Task<Status> AddPartners() {
+    std::set<uint64_t> ids = std::exchange(partner_ids_, {});
+    for (const std::string& name : std::views::keys(entries_)) {
+      ids.erase(ComputePartnerId(GetShardName(name, 0)));
+    }
+    if (ids.empty()) {
+      co_return Status();
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const auto names, co_await ListNewNamespaces());
+    for (const std::string& name : names) {
+      if (ids.erase(ComputePartnerId(GetShardName(name, 0))) > 0) {
+        AddEntry(name);
+      }
+    }
+    // The remaining ids are those of unselected namespaces, or of other shards than the first.
+    const auto add_if_split = [&](size_t index) -> Task<Status> {
+      DEED_CO_ASSIGN_OR_RETURN(const ShardDrops shards,
+                               co_await node_.ReadDrops(names[index], GetDeadline()));
+      if (shards.histories.size() > 1) {
+        AddEntry(names[index]);
+      }
+      co_return Status();
+    };
+    co_return co_await RunInParallel(runtime_, ids.empty() ? 0 : names.size(), request_.concurrency,
+                                     add_if_split);
+  }
+
+  void AddEntry(const std::string& name) { entries_[name].view.namespace_name = name; }
+
+  // Returns the selected namespaces that have no entry.
+  Task<Result<std::vector<std::string>>> ListNewNamespaces() {
+    std::vector<std::string> prefixes = request_.further_prefixes;
+    prefixes.push_back(request_.prefix);
+    std::vector<std::string> names;
+    for (const std::string& prefix : prefixes) {
+      ListOptions options{.prefix = prefix, .limit = kMaxListLimit, .include_deleted = true};
+      for (bool is_truncated = true; is_truncated;) {
+        DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
+                                 co_await node_.ListNamespaces(options, GetDeadline()));
+        for (const std::string& name : page.namespace_names) {
+          options.start_after = name;
+          if ((!request_.is_excluded || !request_.is_excluded(name)) && !entries_.contains(name)) {
+            names.push_back(name);
+          }
+        }
+        is_truncated = page.is_truncated;
+      }
+    }
+    co_return names;
   }
 
   Task<Status> VisitEntries(Task<Status> (PoolViewOpener::*visit)(Entry&)) {
@@ -148,6 +191,13 @@ class PoolViewOpener {
     // The source of a clone stays isolated, so that suffices only for a namespace that the latest
     // listing has added. All its parts are later than the start of the call.
     if (entry.view_count == 1 && std::ranges::all_of(replies, &pb::ShardReply::is_isolated)) {
+      entry.needs_listing = false;
+    }
+    // Likewise, a namespace that still has all its parts depends only on its partners.
+    if (const auto& ids = replies.front().partner_ids();
+        entry.view_count == 1 && entry.needs_listing && replies.size() == 1 &&
+        replies.front().has_only_additions() && std::ranges::count(ids, kAnyPartner) == 0) {
+      partner_ids_.insert(ids.begin(), ids.end());
       entry.needs_listing = false;
     }
     if (GetTokens(replies) == entry.tokens) {
@@ -227,6 +277,7 @@ class PoolViewOpener {
   const uint64_t caller_id_ = ParseBigEndian(ViewBytes(runtime_.GenerateBytes<8>()));
   Duration fence_lease_ = kInitialFenceLease;
   std::map<std::string, Entry> entries_;  // By namespace.
+  std::set<uint64_t> partner_ids_;        // Of the views since the latest listing; see PartnerLink.
 };
 
 }  // namespace

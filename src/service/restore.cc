@@ -438,6 +438,7 @@ class Restorer {
     pb::DropFence fence = drops_.fence;
     fence.set_properties_version(properties.version);
     fence.set_restored_state_digest(record_.run().undoes_drop() ? 0 : record_.ComputeStateDigest());
+    fence.set_restore_record_id(record_.ComputeId());
     fence.set_excludes_other_restores(needs_proof_);
     const Result<Outcome> outcome =
         co_await core_.Commit(std::move(transaction), /*caller=*/nullptr, &fence);

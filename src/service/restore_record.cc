@@ -19,6 +19,7 @@ namespace deed {
 namespace {
 
 constexpr const char* kRunAttribute = "run";
+constexpr const char* kRecordIdSuffix = "-id";
 
 class EmptyUpload final : public StagedUpload {
  public:
@@ -102,6 +103,7 @@ RestoreRecord::RestoreRecord(Runtime& runtime, NodeCore& core, const RestoreRequ
       request_(request),
       pool_id_(GetPoolIdBytes(core)),
       guard_name_(GetGuardName(pool_id_, request.to_namespace)),
+      id_name_(guard_name_ + kRecordIdSuffix),
       run_name_(guard_name_ + "-" + EncodeHex(ViewBytes(runtime.GenerateBytes<8>()))),
       last_name_(request.start_after),
       names_{{ComputeNameDigest(request.start_after), request.start_after}} {}
@@ -118,7 +120,7 @@ Task<Status> RestoreRecord::Load() {
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await parts.TakePage());
     for (const PartInfo& part : page) {
       versions_[part.name] = part.version;
-      if (part.name == guard_name_) {
+      if (part.name == guard_name_ || part.name == id_name_) {
         continue;
       }
       DEED_CO_ASSIGN_OR_RETURN(const pb::RestoreRun run, ParseRun(part));
@@ -382,6 +384,17 @@ uint64_t RestoreRecord::ComputeStateDigest() const {
                                        run_.revision().SerializeAsString()));
 }
 
+uint64_t RestoreRecord::ComputeId() const { return ComputeNameDigest(versions_.at(id_name_)); }
+
+Task<Result<uint64_t>> RestoreRecord::ReadId(std::string target_namespace) const {
+  PartIterator parts(
+      runtime_, core_, kRestoreNamespace,
+      {.prefix = GetGuardName(pool_id_, target_namespace) + kRecordIdSuffix, .limit = 1},
+      request_.timeout);
+  DEED_CO_ASSIGN_OR_RETURN(const PartInfo* part, co_await parts.SeekTo(""));
+  co_return part == nullptr ? 0 : ComputeNameDigest(part->version);
+}
+
 Task<Result<bool>> RestoreRecord::HasRunOfState(std::string target_namespace) const {
   RestoreRequest request = request_;
   request.to_namespace = std::move(target_namespace);
@@ -441,7 +454,12 @@ std::vector<Mutation> RestoreRecord::CreateRegistration() const {
           Put{.namespace_name = kRestoreNamespace,
               .name = run_name_,
               .upload = upload,
-              .attributes = {{kRunAttribute, unstarted.SerializeAsString()}}}};
+              .attributes = {{kRunAttribute, unstarted.SerializeAsString()}},
+              .ignore_existing = true},  // A record of version 0.5 has runs, but no id.
+          Put{.namespace_name = kRestoreNamespace,
+              .name = id_name_,
+              .upload = upload,
+              .ignore_existing = true}};
 }
 
 std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> parts, bool is_last,

@@ -32,7 +32,7 @@ std::string FormatSelector(const RestoreRequest& request);
 // The record of a target consists of one run for each call, and of a guard, which changes whenever
 // a call registers its run. Each transaction of a restore extends its own run, and requires the
 // versions of the guard and of the runs that concern it. So it commits only if its plan is still
-// right.
+// right. A further part never changes, so its version tells the record from one that was freed.
 class RestoreRecord {
  public:
   struct NameHistory {
@@ -71,6 +71,10 @@ class RestoreRecord {
 
   // Identifies the restored state in the restore history of the target (S175).
   uint64_t ComputeStateDigest() const;
+  // Identifies the record in the restore history of the target. Requires is_registered().
+  uint64_t ComputeId() const;
+  // Returns that id for the current record of `target_namespace`, or 0 if there is none.
+  Task<Result<uint64_t>> ReadId(std::string target_namespace) const;
   // Returns true if the record of another target has a run of this state that may overlap this one.
   Task<Result<bool>> HasRunOfState(std::string target_namespace) const;
   // Returns a check that has found no part in the target that the state lacks, unless a run of
@@ -83,7 +87,8 @@ class RestoreRecord {
 
   // A run must be registered, and the record loaded after that, before its first transaction.
   bool is_registered() const {
-    return versions_.contains(run_name_) && versions_.contains(guard_name_);
+    return versions_.contains(run_name_) && versions_.contains(guard_name_) &&
+           versions_.contains(id_name_);
   }
   std::vector<Mutation> CreateRegistration() const;
 
@@ -121,8 +126,9 @@ class RestoreRecord {
   NodeCore& core_;
   const RestoreRequest& request_;
   const std::string pool_id_;
-  const std::string guard_name_;                 // The prefix of the names of the runs.
-  std::map<std::string, std::string> versions_;  // Of the guard and the runs, by name.
+  const std::string guard_name_;  // The prefix of the names of the runs.
+  const std::string id_name_;
+  std::map<std::string, std::string> versions_;  // Of all its parts, by name.
   std::vector<StoredRun> runs_;                  // Newest first.
   std::vector<StoredRun> unstarted_runs_;  // They are only registered, and have no `sequence`.
   std::set<std::string> undo_run_names_;   // Of the runs that are stored with `undoes_drop`.

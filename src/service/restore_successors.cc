@@ -63,6 +63,16 @@ Task<Result<bool>> SuccessorCheck::HasRestoreAfter(std::string namespace_name,
   if (HasOtherRestoreAfter(drops.restores, start, record_.ComputeStateDigest())) {
     co_return true;
   }
+  // Only the record shows which names the runs of this state have bound, and it may have been
+  // freed. Its id is read second, since the first run may register at any time.
+  std::vector<pb::RestoreHistory> records(drops.restores.size());
+  std::ranges::transform(drops.restores, records.begin(), &pb::RestoreHistory::records);
+  if (HasOtherRestoreAfter(records, start, /*state_digest=*/0)) {
+    DEED_CO_ASSIGN_OR_RETURN(const uint64_t record_id, co_await record_.ReadId(namespace_name));
+    if (HasOtherRestoreAfter(records, start, record_id)) {
+      co_return true;
+    }
+  }
   if (namespace_name == request_.to_namespace) {
     co_return false;
   }

@@ -469,6 +469,12 @@ class Participant {
     reply.mutable_shard()->set_fence_token(fence.GetToken(runtime_));
     reply.mutable_shard()->set_is_isolated(generation == 0 && fence.IsIsolated(shard_->state()) &&
                                            control_.locks().locks().empty());
+    if (!shard_->state().timeline().MayHaveLostPart() && control_.locks().locks().empty()) {
+      reply.mutable_shard()->set_has_only_additions(true);
+      for (const pb::PartnerLink& link : shard_->state().partners().GetLinks()) {
+        reply.mutable_shard()->add_partner_ids(link.partner_id());
+      }
+    }
     DEED_CO_RETURN_IF_ERROR(
         co_await (step.action() == pb::FenceStep::START ? WaitForExistingLocks() : ProveState()));
     co_return generation == GetCurrentGeneration(control_.map()) ? reply

@@ -182,6 +182,7 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
   header.set_principal(intent.principal());
   header.set_share_count(intent.share_count());
   header.set_restored_state_digest(intent.restored_state_digest());
+  header.set_restore_record_id(intent.restore_record_id());
   if (intent.has_map()) {
     pb::MoveTarget& target = *header.mutable_move_target();
     const auto numbers = GetShardNumbers(intent.map(), GetCurrentGeneration(intent.map()));

@@ -285,6 +285,7 @@ Result<pb::Receipt> PlanShares(const pb::Operation& operation, PlannerInput inpu
   std::map<std::string, uint64_t> version_counts;
   std::map<std::string, uint64_t> max_sequences;
   std::map<std::string, uint64_t> state_digests;
+  std::map<std::string, uint64_t> record_ids;
   for (Change& change : changes) {
     if (change.header.is_relocation()) {
       AddProperties(change, shares);
@@ -303,12 +304,14 @@ Result<pb::Receipt> PlanShares(const pb::Operation& operation, PlannerInput inpu
       max_sequences[name] = std::max(max_sequences[name], part->GetFields().sequence);
       shares.at(GetOwner(name, maps.at(name), part->name())).staged_parts.push_back(part);
       state_digests[name] = change.header.restored_state_digest();
+      record_ids[name] = change.header.restore_record_id();
     }
   }
   for (auto& [shard, share] : shares) {
     share.intent.set_version_count(version_counts[GetNamespace(shard)]);
     share.intent.set_max_sequence(max_sequences[GetNamespace(shard)]);
     share.intent.set_restored_state_digest(state_digests[GetNamespace(shard)]);
+    share.intent.set_restore_record_id(record_ids[GetNamespace(shard)]);
     share.intent.set_time_ms(input.time_ms);
     AddShardKeys(share);
   }

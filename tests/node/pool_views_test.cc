@@ -163,6 +163,45 @@ TEST_P(PoolViewsTest, SteadyCreationOfNamespacesDoesNotPreventTheViews) {
   ExpectEachPartOnce();
 }
 
+// The second namespace of each pair is first mutated by a put or only gets properties.
+TEST_P(PoolViewsTest, SteadyCreationOfPairsDividesNone) {
+  const auto create_pair = [](sim::SimNode& node, int index) -> Task<> {
+    const auto create_put = [&](char kind) {
+      return Put{
+          .namespace_name = fmt::format("{}-{}", kind, index), .name = "x", .is_empty = true};
+    };
+    const Mutation second =
+        index % 2 == 0 ? Mutation(create_put('v')) : SetProperties{fmt::format("v-{}", index), {}};
+    Transaction transaction{{create_put('t'), second}, {}, 5min};
+    std::ignore = co_await node.core().Commit(std::move(transaction));
+  };
+  const auto create_pairs = [&](sim::SimNode& node) -> Task<> {
+    for (int index = 0;; ++index) {
+      node.tasks().Spawn(create_pair(node, index));
+      co_await Sleep(node.runtime(), 10ms);
+    }
+  };
+  nodes_[1]->tasks().Spawn(create_pairs(*nodes_[1]));
+  for (int run = 0; run < 3; ++run) {
+    cluster_.scheduler().RunFor(GetNode().runtime().AddJitter(200ms));
+    const Result<std::vector<View>> views =
+        GetNode().Run(OpenPoolViews(GetNode().core(), {.lease = 10min}));
+    ASSERT_TRUE(views.ok()) << views.status().message();
+    std::map<std::string, size_t> counts;  // By the suffix of the pair.
+    for (const View& view : *views) {
+      const Result<PartPage> page = GetNode().Run(GetNode().core().ListParts(
+          view.namespace_name, {.prefix = "x", .revision = view.revision},
+          GetNode().runtime().GetTime() + 30s));
+      ASSERT_TRUE(page.ok());
+      if (!page->parts.empty() || view.properties) {
+        ++counts[view.namespace_name.substr(1)];
+      }
+    }
+    EXPECT_THAT(counts, ::testing::AllOf(::testing::Not(::testing::IsEmpty()),
+                                         ::testing::Each(::testing::Pair(::testing::_, 2))));
+  }
+}
+
 // A command leads the namespace that it creates, and seals its log when it exits.
 TEST_P(PoolViewsTest, NamespacesThatCommandsCreateNeedNoFurtherListing) {
   const auto run_command = [](sim::SimNode& node) -> Task<> {

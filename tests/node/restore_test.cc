@@ -454,6 +454,36 @@ TEST_F(RestoreTest, ADropIsNotUndoneBesideARestoreWhoseRecordIsFreed) {
   EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
 }
 
+TEST_F(RestoreTest, AnUndoWhoseRecordIsFreedIsNotRepeatedBesideAMerge) {
+  ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
+  for (const bool restarts : {false, true}) {
+    RestoreRequest undo = CommitUndoable({Drop{"t"}});
+    undo.restarts = restarts;
+    ASSERT_TRUE(Restore(undo).ok());
+    undo.restarts = false;
+    CommitMutations({Rename{"t", GetName(restarts ? 1 : 0), restarts ? "second" : "first"}});
+    CommitMutations({Drop{kRestoreNamespace, "", /*is_permanent=*/true}});
+    EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
+    // The undo of a later drop has its proof, and starts another record.
+    CommitMutations({CreatePut(GetNode(), "t", restarts ? "x1" : "x0")});
+    ASSERT_TRUE(Restore(CommitUndoable({Drop{"t", "x"}}, "x")).ok());
+    EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
+  }
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("first", "second", "x0", "x1"));
+}
+
+TEST_F(RestoreTest, AnUndoWhoseRecordIsFreedIsNotRepeatedAfterARename) {
+  ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
+  RestoreRequest undo = CommitUndoable({Drop{"t"}});
+  ASSERT_TRUE(Restore(undo).ok());
+  MergeFirstParts();
+  CommitMutations({RenameNamespace{"t", "u"}});
+  CommitMutations({Drop{kRestoreNamespace, "", /*is_permanent=*/true}});
+  cluster_.CloseNode(*std::exchange(nodes_[0], nodes_[1]));
+  undo.to_namespace = "u";
+  EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
+}
+
 TEST_F(RestoreTest, ASnapshotEndsBothProofs) {
   ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
   RestoreRequest request = OpenInPlaceRestore();
@@ -716,7 +746,7 @@ TEST_F(RestoreTest, RecordHasNeitherNamesNorPrefixes) {
   request.start_after = GetName(7);
   const std::string last_name = Restore(request, TimePoint())->next_start_after;
   const std::vector<std::string> names = ListNames(GetNode(), kRestoreNamespace);
-  ASSERT_THAT(names, SizeIs(3));
+  ASSERT_THAT(names, SizeIs(4));  // The guard, the id and two runs.
   for (const std::string& name : names) {
     const Result<Part> part = GetNode().Run(GetNode().core().Resolve({kRestoreNamespace, name}));
     for (const auto& [key, value] : part->attributes) {
