@@ -53,7 +53,7 @@ Task<Status> BackupOracle::CheckBackup(const NodeClient& destination) {
   }
   if (!is_divided) {
     CheckImportedFiles(backup, /*is_complete=*/false);
-    CheckImportMarkers(backup);
+    DEED_CO_RETURN_IF_ERROR(co_await CheckImportMarkers(destination, backup));
   }
   for (const auto& [name, content] : std::exchange(previous_backup_, backup)) {
     if (IsUserNamespace(name) && !content.empty() && content != backup[name]) {
@@ -75,18 +75,37 @@ void BackupOracle::CheckImportedFiles(PoolContent pool, bool is_complete) {
   }
 }
 
-void BackupOracle::CheckImportMarkers(PoolContent backup) {
+Task<Status> BackupOracle::CheckImportMarkers(const NodeClient& destination, PoolContent backup) {
+  // The recovery converts the table markers one by one, between these two changes.
+  const bool has_recovery_begun = backup[kBackupNamespace].contains("recovered");
+  const bool has_recovery_ended = has_recovery_begun && !backup[kBackupNamespace].contains("claim");
   for (const std::string database : kDatabases) {
+    const std::string table = database + kImportSuffix;
+    const std::string prefix = GetImportMarkerPrefix(table);
     const size_t file_count = CollectImportedFiles(backup, database).size();
-    NamespaceContent& markers = backup[std::string(kMarkerNamespaces.front())];
-    // A recovery adds this marker to a table that an update has exchanged. It stands for no part.
-    std::erase_if(markers, [](const auto& entry) { return IsTableMarker(entry.first); });
-    const size_t marker_count =
-        CountNamesWithPrefix(markers, GetImportMarkerPrefix(database + kImportSuffix));
+    const NamespaceContent& markers = backup[std::string(kMarkerNamespaces.front())];
+    const size_t table_marker_count = CountNamesWithPrefix(markers, prefix + "table-");
+    const size_t marker_count = CountNamesWithPrefix(markers, prefix) - table_marker_count;
     reporter_.Check(marker_count == file_count,
                     "S104: the backup of database {} has {} markers for {} imported parts",
                     database, marker_count, file_count);
+    // An import writes it before its first part, and the workload never outdates it.
+    reporter_.Check(table_marker_count == 1 || table_marker_count + file_count == 0,
+                    "S104: the backup of database {} has {} table markers for {} imported parts",
+                    database, table_marker_count, file_count);
+    if (file_count == 0 || has_recovery_begun != has_recovery_ended) {
+      continue;
+    }
+    std::string expected_name = prefix + "table-copied";
+    if (has_recovery_ended) {
+      DEED_CO_ASSIGN_OR_RETURN(expected_name,
+                               co_await ReadTableMarkerName(destination, {prefix, table}));
+    }
+    reporter_.Check(markers.contains(expected_name),
+                    "S104: the backup of database {} lacks the table marker {}", database,
+                    expected_name);
   }
+  co_return Status();
 }
 
 Task<Status> BackupOracle::CheckStateIsRetained(const NodeClient& destination,

@@ -22,7 +22,7 @@ class BackupOracle {
   void CheckImportedFiles(PoolContent pool, bool is_complete);
 
  private:
-  void CheckImportMarkers(PoolContent backup);
+  Task<Status> CheckImportMarkers(const NodeClient& destination, PoolContent backup);
   Task<Status> CheckStateIsRetained(const NodeClient& destination,
                                     const std::string& namespace_name,
                                     const NamespaceContent& expected);

@@ -61,9 +61,9 @@ class BackupRun {
     DEED_CO_RETURN_IF_ERROR(co_await views.OpenViews(options_.prefix));
     report_["latest_instant"] = FormatCurrentTime();
     DEED_CO_RETURN_IF_ERROR(co_await CheckNoNamespaceIsMissing(views.views()));
-    DEED_CO_ASSIGN_OR_RETURN(plans_,
-                             co_await PlanNamespaces(source_, views.views(), destination_.pool(),
-                                                     options_.pipeline.concurrency));
+    DEED_CO_ASSIGN_OR_RETURN(
+        plans_, co_await PlanNamespaces(source_, views.views(), options_.prefix.empty(),
+                                        destination_.pool(), options_.pipeline.concurrency));
     ReportPlans();
     DEED_CO_RETURN_IF_ERROR(co_await SelectBaseParts(source_, destination_, plans_, options_));
     std::erase_if(plans_, [](const NamespacePlan& plan) { return !plan.has_changes(); });
@@ -181,8 +181,8 @@ class BackupRun {
   Json report_;
 };
 
-// S104. An update may have used a transfer, but has always changed a table together with its
-// markers.
+// S104. An update has always changed a table together with its markers, so they are complete if
+// they were so in the source.
 Task<Status> AssignImportMarkers(const NodeClient& pool) {
   DEED_CO_ASSIGN_OR_RETURN(const auto all_names, co_await pool.ListNamespaces(""));
   for (const std::string& marker_namespace : all_names) {
@@ -190,15 +190,12 @@ Task<Status> AssignImportMarkers(const NodeClient& pool) {
       continue;
     }
     DEED_CO_ASSIGN_OR_RETURN(
-        const auto names,
-        co_await SelectImportedNamespaces(pool, all_names, marker_namespace, /*revision=*/""));
-    const auto assign_markers = [&](size_t index) -> Task<Status> {
-      ImportRecord record(pool, names[index]);
-      DEED_CO_RETURN_IF_ERROR(co_await record.Open());
-      co_return co_await record.AssignToTable();
-    };
+        const auto marked,
+        co_await ListMarkedNamespaces(pool, all_names, marker_namespace, /*revision=*/""));
     DEED_CO_RETURN_IF_ERROR(co_await RunParallelJobs(
-        pool.runtime(), names.size(), PipelineOptions().concurrency, assign_markers));
+        pool.runtime(), marked.size(), PipelineOptions().concurrency, [&](size_t index) {
+          return ConvertCopiedTableMarker(pool, marker_namespace, marked[index]);
+        }));
   }
   co_return Status();
 }

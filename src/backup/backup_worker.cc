@@ -8,6 +8,7 @@
 
 #include "backup/backup.h"
 #include "backup/destination.h"
+#include "backup/pending_switches.h"
 #include "base/errors.h"
 #include "runtime/combinators.h"
 
@@ -15,8 +16,10 @@ namespace deed {
 namespace {
 
 // The others state that the operator must act, or that the destination is no longer this backup.
-bool MayPassWithTime(StatusCode code) {
-  return IsTransient(code) || code == StatusCode::kExpired || code == StatusCode::kCorrupt;
+bool MayPassWithTime(const Status& error) {
+  const StatusCode code = error.code();
+  return IsTransient(code) || code == StatusCode::kExpired || code == StatusCode::kCorrupt ||
+         error.GetDetail<SourceUpdateInProgress>() != nullptr;
 }
 
 }  // namespace
@@ -29,7 +32,10 @@ Task<Result<Json>> BackupWorker::CompleteRun() {
     DEED_CO_ASSIGN_OR_RETURN(const RunRoster roster, co_await ReadRoster(pool_));
     monitor_.Observe(roster);
     const bool has_leader = roster.leader && monitor_.IsAlive(roster.leader->member_id);
-    const bool is_due = !has_leader && runtime_.GetTime() >= next_run_time_;
+    if (has_leader) {
+      yielded_sequence_ = 0;
+    }
+    const bool is_due = !has_leader && !ShouldYield(roster) && runtime_.GetTime() >= next_run_time_;
     if (std::exchange(may_have_completed, has_leader) || is_due) {
       DEED_CO_ASSIGN_OR_RETURN(const std::optional<Json> report, co_await FindNewReport());
       if (report) {
@@ -42,7 +48,7 @@ Task<Result<Json>> BackupWorker::CompleteRun() {
     if (roster.leader && has_leader) {
       DEED_CO_RETURN_IF_ERROR(co_await HelpLeader(*roster.leader));
     } else if (is_due) {
-      DEED_CO_ASSIGN_OR_RETURN(const std::optional<Json> report, co_await LeadRun(roster.leader));
+      DEED_CO_ASSIGN_OR_RETURN(const std::optional<Json> report, co_await LeadRun(roster));
       if (report) {
         co_return *report;
       }
@@ -57,8 +63,11 @@ Task<Status> BackupWorker::FollowSource(Duration interval,
   interval_ = interval;
   while (true) {
     const Result<Json> report = co_await CompleteRun();
-    if (!report.ok() && !MayPassWithTime(report.code())) {
+    if (!report.ok() && !MayPassWithTime(report.status())) {
       co_return report.status();
+    }
+    for (const NodeClient* client : {&source_, &pool_}) {
+      DEED_CO_RETURN_IF_ERROR((co_await client->DescribePool()).stop_status);
     }
     on_run(report);
     if (!report.ok()) {
@@ -78,17 +87,32 @@ Task<Result<std::optional<Json>>> BackupWorker::FindNewReport() {
   co_return GetString(report, "prefix") == options_.prefix ? std::optional(report) : std::nullopt;
 }
 
-Task<Result<std::optional<Json>>> BackupWorker::LeadRun(std::optional<RunRoster::Leader> previous) {
+bool BackupWorker::ShouldYield(const RunRoster& roster) {
+  if (!roster.queue_head || roster.queue_head->prefix_id == prefix_id_) {
+    return false;
+  }
+  if (yielded_sequence_ != roster.queue_head->sequence) {
+    yielded_sequence_ = roster.queue_head->sequence;
+    yield_end_time_ = runtime_.GetTime() + options_.sharing.worker_timeout;
+  }
+  return runtime_.GetTime() < yield_end_time_;
+}
+
+Task<Result<std::optional<Json>>> BackupWorker::LeadRun(const RunRoster& roster) {
   Destination destination(pool_, options_.undo_period);
   const TimePoint start_time = runtime_.GetTime();
-  DEED_CO_ASSIGN_OR_RETURN(
-      const bool is_elected,
-      co_await destination.ClaimIfElected(source_, options_.source_location, options_.adopts,
-                                          CreateElection(previous, destination.process_id())));
+  std::vector<Mutation> election =
+      CreateElection(roster.leader, destination.process_id(), prefix_id_);
+  if (roster.queue_head && roster.queue_head->prefix_id != prefix_id_) {  // Its worker is silent.
+    election.emplace_back(CreateQueueEntryRemoval(roster.queue_head->prefix_id));
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_elected, co_await destination.ClaimIfElected(
+                                                      source_, options_.source_location,
+                                                      options_.adopts, std::move(election)));
   if (!is_elected) {
     co_return std::optional<Json>();
   }
-  if (previous) {
+  if (roster.leader) {
     runtime_.Count<"backup.replaced_leaders">();
   }
   next_run_time_ = start_time + interval_;
@@ -115,7 +139,13 @@ Task<Status> BackupWorker::HelpLeader(RunRoster::Leader leader) {
   options_.adopts = false;
   const TimePoint start_time = runtime_.GetTime();
   const std::string member_id = CreateProcessId(runtime_);
-  if (const Status status = co_await AddMember(pool_, leader, member_id); !status.ok()) {
+  const bool has_own_prefix = leader.prefix_id == prefix_id_;
+  std::vector<Mutation> queue_entry;
+  if (!has_own_prefix && start_time >= next_run_time_) {
+    queue_entry.emplace_back(CreateQueueEntry(prefix_id_));
+  }
+  if (const Status status = co_await AddMember(pool_, leader, member_id, std::move(queue_entry));
+      !status.ok()) {
     co_return status.code() == StatusCode::kPreconditionFailed ? Status() : status;
   }
   TaskScope heartbeats(runtime_);
@@ -128,7 +158,8 @@ Task<Status> BackupWorker::HelpLeader(RunRoster::Leader leader) {
     std::ignore = co_await pool_.Commit(CreateMemberRemoval(member_id));
     co_return status;
   }
-  if (!roster.leader || monitor_.IsAlive(roster.leader->member_id)) {  // A takeover does not wait.
+  // A takeover does not wait.
+  if (has_own_prefix && (!roster.leader || monitor_.IsAlive(roster.leader->member_id))) {
     next_run_time_ = start_time + interval_;
   }
   co_return Status();

@@ -126,11 +126,15 @@ class BaseSelector {
     }
     const auto run_lookup = [&](size_t index) -> Task<Status> {
       const auto& [pool, namespace_name, listed] = lookups[index];
-      DEED_CO_ASSIGN_OR_RETURN(const Part part, co_await pool->RunWithRetries([&] {
-        return pool->Resolve(*namespace_name, listed->name, listed->version);
-      }));
-      file_keys_[ComputeKey(listed->manifest_id)] =
-          ComputeFileKeys(part, options_.min_indexed_part_bytes / 16);
+      const Result<Part> part = co_await pool->RunWithRetries(
+          [&] { return pool->Resolve(*namespace_name, listed->name, listed->version); });
+      auto& keys = file_keys_[ComputeKey(listed->manifest_id)];
+      if (pool != &source_ &&
+          (part.code() == StatusCode::kNotFound || part.code() == StatusCode::kExpired)) {
+        co_return Status();  // Its TTL has ended, so it is no base.
+      }
+      DEED_CO_RETURN_IF_ERROR(part.status());
+      keys = ComputeFileKeys(*part, options_.min_indexed_part_bytes / 16);
       co_return Status();
     };
     co_return co_await RunParallelJobs(source_.runtime(), lookups.size(),

@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "copy/part_uploader.h"
+#include "deed/limits.h"
 #include "migration/import_record.h"
 #include "routing/writes/operation_validation.h"
 #include "runtime/hash.h"
@@ -366,7 +367,21 @@ Task<Status> Destination::CompleteRun(std::string report) const {
 Task<Status> Destination::EndBackup() const {
   DEED_CO_RETURN_IF_ERROR(co_await RemoveAssembledStates());
   DEED_CO_ASSIGN_OR_RETURN(const Put marker, CreateRecoveryMarker(pool_));
-  co_return co_await CommitFenced({Drop{kBackupNamespace, "", /*is_permanent=*/true}, marker});
+  const auto list_state = [&] {
+    return pool_.ListParts(kBackupNamespace, {.limit = kMaxListLimit, .delimiter = "/"});
+  };
+  DEED_CO_ASSIGN_OR_RETURN(PartPage state, co_await pool_.RunWithRetries(list_state));
+  std::vector<Mutation> mutations;
+  for (const PartInfo& info : state.parts) {
+    mutations.emplace_back(Remove{kBackupNamespace, info.name, {}, /*ignore_missing=*/true});
+  }
+  // The pool's own backups need the markers that it has as their source.
+  std::erase(state.common_prefixes, kSourceMarkerPrefix);
+  for (const std::string& prefix : state.common_prefixes) {
+    mutations.emplace_back(Drop{kBackupNamespace, prefix, /*is_permanent=*/true});
+  }
+  mutations.emplace_back(marker);
+  co_return co_await CommitFenced(std::move(mutations));
 }
 
 Task<Status> Destination::RemoveAssembledStates() const {

@@ -40,14 +40,16 @@ std::vector<std::string_view> SortDigests(std::string_view digests) {
   return sorted_digests;
 }
 
-// Returns the digest of the names and versions that it has visited.
+// Returns the digest of the names and versions of the visited parts that have no TTL.
 Task<Result<Sha256Digest>> VisitStoredParts(const NodeClient& destination,
                                             const std::string& namespace_name,
                                             std::function<void(PartInfo)> visit) {
   Sha256 hash;
   const auto visit_own_part = [&](PartInfo info) -> Status {
     DEED_RETURN_IF_ERROR(CheckBackupOwner(info));
-    hash.Update(info.name + '\0' + info.version + '\0');
+    if (info.ttl_ms == 0) {
+      hash.Update(info.name + '\0' + info.version + '\0');
+    }
     visit(std::move(info));
     return {};
   };
@@ -70,14 +72,17 @@ Status MakeChangeError(const NamespacePlan& plan) {
 class NamespacePlanner {
  public:
   // `marker_prefixes` are those of the import markers of all namespaces that the run updates.
-  // The markers with `stale_prefixes` are not copied, since they belong to other tables.
+  // `table_marker_names` are those of their current tables in the source.
   NamespacePlanner(const View& view, const std::set<std::string>& marker_prefixes,
-                   const std::set<std::string>& stale_prefixes)
-      : view_(view), marker_prefixes_(marker_prefixes), stale_prefixes_(stale_prefixes) {}
+                   const std::set<std::string>& table_marker_names)
+      : view_(view), marker_prefixes_(marker_prefixes), table_marker_names_(table_marker_names) {}
 
   Task<Result<NamespacePlan>> CreatePlan(const NodeClient& source, const NodeClient& destination) {
     const std::string& namespace_name = view_.namespace_name;
     const auto add_stored_part = [this](PartInfo info) {
+      if (info.ttl_ms > 0) {
+        plan_.expiring_names.insert(info.name);
+      }
       stored_parts_.push_back({TakeListedFields(info), info.operation_id});
     };
     DEED_CO_ASSIGN_OR_RETURN(
@@ -100,7 +105,12 @@ class NamespacePlanner {
                                                       kRecordPrefix + namespace_name, kRecordPath));
     record_entries_ = SortDigests(record_);
     const auto plan_part = [this](PartInfo info) {
-      if (IsSelected(info.name) && !IsValidOnlyInSource(info.name)) {
+      if (!IsSelected(info.name)) {
+        return Status();
+      }
+      if (plan_.has_import_markers && IsTableMarker(info.name)) {
+        PlanTableMarker(std::move(info));
+      } else {
         PlanSourcePart(std::move(info));
       }
       return Status();
@@ -139,10 +149,15 @@ class NamespacePlanner {
            marker_prefixes_.contains(name.substr(0, name.find('/') + 1));
   }
 
-  // The destination cannot tell which markers a transfer in the source has outdated (S104).
-  bool IsValidOnlyInSource(const std::string& name) const {
-    return plan_.has_import_markers &&
-           (IsTableMarker(name) || stale_prefixes_.contains(name.substr(0, name.find('/') + 1)));
+  // S104: only the source can tell whether its markers are those of the table. If it is a backup,
+  // it has a copied table marker. Both kinds follow all other markers of their prefix.
+  void PlanTableMarker(PartInfo info) {
+    const std::string name = GetCopiedTableMarkerName(info.name);
+    if ((info.name == name || table_marker_names_.contains(info.name)) &&
+        std::exchange(last_table_marker_name_, name) != name) {
+      info.name = name;
+      PlanSourcePart(std::move(info));
+    }
   }
 
   void PlanSourcePart(PartInfo info) {
@@ -185,43 +200,31 @@ class NamespacePlanner {
 
   const View& view_;
   const std::set<std::string>& marker_prefixes_;
-  const std::set<std::string>& stale_prefixes_;
+  const std::set<std::string>& table_marker_names_;
   NamespacePlan plan_{.namespace_name = view_.namespace_name,
                       .has_import_markers = IsMarkerNamespace(view_.namespace_name)};
   std::vector<StoredPart>& stored_parts_ = plan_.stored_parts;
   size_t next_index_ = 0;  // In `stored_parts_`.
+  std::string last_table_marker_name_;
   std::string record_;
   std::vector<std::string_view> record_entries_;
 };
 
-// Returns the prefixes of the import markers that a rename or an exchange has followed.
-Task<Result<std::set<std::string>>> FindStaleMarkerPrefixes(const NodeClient& source,
-                                                            const std::vector<View>& views,
-                                                            size_t concurrency) {
-  std::vector<std::string> all_names;
-  std::ranges::transform(views, std::back_inserter(all_names), &View::namespace_name);
-  std::set<std::string> prefixes;
+// Returns the namespaces of the source that have import markers at their `views`.
+Task<Result<std::vector<MarkedNamespace>>> ListMarkedSources(const NodeClient& source,
+                                                             const std::vector<View>& views) {
+  std::vector<std::string> names;
+  std::ranges::transform(views, std::back_inserter(names), &View::namespace_name);
+  std::vector<MarkedNamespace> namespaces;
   for (const View& view : views) {
-    if (!IsMarkerNamespace(view.namespace_name)) {
-      continue;
+    if (IsMarkerNamespace(view.namespace_name)) {
+      DEED_CO_ASSIGN_OR_RETURN(
+          const auto marked,
+          co_await ListMarkedNamespaces(source, names, view.namespace_name, view.revision));
+      namespaces.insert(namespaces.end(), marked.begin(), marked.end());
     }
-    DEED_CO_ASSIGN_OR_RETURN(
-        const auto names,
-        co_await SelectImportedNamespaces(source, all_names, view.namespace_name, view.revision));
-    const auto check_record = [&](size_t index) -> Task<Status> {
-      ImportRecord record(source, names[index]);
-      DEED_CO_RETURN_IF_ERROR(co_await record.Open());
-      DEED_CO_ASSIGN_OR_RETURN(const bool is_current,
-                               co_await record.BelongsToTable(view.revision));
-      if (!is_current) {
-        prefixes.insert(GetImportMarkerPrefix(names[index]));
-      }
-      co_return Status();
-    };
-    DEED_CO_RETURN_IF_ERROR(
-        co_await RunParallelJobs(source.runtime(), names.size(), concurrency, check_record));
   }
-  co_return prefixes;
+  co_return namespaces;
 }
 
 }  // namespace
@@ -234,17 +237,30 @@ std::string ComputeVersionDigest(const std::string& namespace_name, const PartIn
 
 Task<Result<std::vector<NamespacePlan>>> PlanNamespaces(const NodeClient& source,
                                                         const std::vector<View>& views,
+                                                        bool has_all_views,
                                                         const NodeClient& destination,
                                                         size_t concurrency) {
   std::set<std::string> marker_prefixes;
   for (const View& view : views) {
     marker_prefixes.insert(GetImportMarkerPrefix(view.namespace_name));
   }
-  DEED_CO_ASSIGN_OR_RETURN(const auto stale_prefixes,
-                           co_await FindStaleMarkerPrefixes(source, views, concurrency));
+  DEED_CO_ASSIGN_OR_RETURN(const auto marked, co_await ListMarkedSources(source, views));
+  std::set<std::string> table_marker_names;
+  const auto select_markers = [&](size_t index) -> Task<Status> {
+    // A source that is or was a backup has the markers of its empty tables, but not those tables.
+    if (has_all_views || !marked[index].name.empty()) {
+      marker_prefixes.insert(marked[index].marker_prefix);
+      DEED_CO_ASSIGN_OR_RETURN(std::string name,
+                               co_await ReadTableMarkerName(source, marked[index]));
+      table_marker_names.insert(std::move(name));
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunParallelJobs(source.runtime(), marked.size(), concurrency, select_markers));
   std::vector<NamespacePlan> plans(views.size());
   const auto plan_namespace = [&](size_t index) -> Task<Status> {
-    NamespacePlanner planner(views[index], marker_prefixes, stale_prefixes);
+    NamespacePlanner planner(views[index], marker_prefixes, table_marker_names);
     Result<NamespacePlan> plan = co_await planner.CreatePlan(source, destination);
     if (!plan.ok()) {
       co_return AddContext(plan.status(), "namespace " + QuoteText(views[index].namespace_name));
@@ -269,10 +285,14 @@ Task<Status> CheckSnapshotOfPlan(const NodeClient& destination, const NamespaceP
                                  const std::string& snapshot_name) {
   DEED_CO_RETURN_IF_ERROR(co_await CheckPlanIsCurrent(destination, plan));
   uint64_t part_count = 0;
-  const auto count_part = [&](const PartInfo&) { ++part_count; };
+  const auto count_part = [&](const PartInfo& info) {
+    part_count += plan.expiring_names.contains(info.name) ? 0 : 1;
+  };
   DEED_CO_RETURN_IF_ERROR(
       (co_await VisitStoredParts(destination, snapshot_name, count_part)).status());
-  co_return part_count == plan.stored_part_count ? Status() : MakeChangeError(plan);
+  co_return part_count + plan.expiring_names.size() == plan.stored_part_count
+      ? Status()
+      : MakeChangeError(plan);
 }
 
 Task<Result<Put>> CreateVersionRecord(const Destination& destination, const NamespacePlan& plan,

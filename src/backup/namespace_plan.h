@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -68,7 +69,9 @@ struct NamespacePlan {
   std::vector<StoredPart> stored_parts;  // SelectBaseParts frees them.
   uint64_t size_bytes = 0;               // Of all parts of the view.
   uint64_t stored_part_count = 0;
-  Sha256Digest stored_digest = {};  // Of the names and versions in the destination.
+  // Those of the destination's parts with a TTL, which its servers may remove at any time.
+  std::set<std::string> expiring_names;
+  Sha256Digest stored_digest = {};  // Of the names and versions of its other parts.
   std::optional<NamespaceProperties> properties = {};  // Of the view.
   std::optional<NamespaceProperties> stored_properties = {};
   // Neither side has properties, and the destination must be deleted or created again.
@@ -78,13 +81,15 @@ struct NamespacePlan {
 std::string ComputeVersionDigest(const std::string& namespace_name, const PartInfo& info);
 
 // Returns a plan for each view. Fails with kPreconditionFailed if one of these namespaces of the
-// destination has a part that no backup bound.
+// destination has a part that no backup bound. `has_all_views` is set for a run without a prefix.
 Task<Result<std::vector<NamespacePlan>>> PlanNamespaces(const NodeClient& source,
                                                         const std::vector<View>& views,
+                                                        bool has_all_views,
                                                         const NodeClient& destination,
                                                         size_t concurrency);
 
-// Fails with kPreconditionFailed if the destination's namespace has changed since `plan` was made.
+// Fails with kPreconditionFailed if the destination's namespace has changed since `plan` was made,
+// other than by the end of a TTL.
 Task<Status> CheckPlanIsCurrent(const NodeClient& destination, const NamespacePlan& plan);
 
 // Fails likewise unless `snapshot_name`, a later snapshot of that namespace, has only those parts.

@@ -68,7 +68,8 @@ std::vector<Batch> CreateChanges(const NamespacePlan& plan, const std::string& n
       return;
     }
     const Remove remove{namespace_name, name,
-                        is_conditional ? std::optional(version) : std::nullopt};
+                        is_conditional ? std::optional(version) : std::nullopt,
+                        /*ignore_missing=*/plan.expiring_names.contains(name)};
     AddToBatches({.mutations = {remove}, .stored_bytes = CountStoredBytes(remove)}, limits,
                  batches);
   };

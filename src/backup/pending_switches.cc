@@ -166,10 +166,10 @@ Task<Status> CheckNoPendingSwitch(const NodeClient& source, const std::string& r
   DEED_CO_RETURN_IF_ERROR(co_await source.VisitParts(
       kBackupNamespace, {.prefix = kCommonPrefix, .revision = revision}, visit_part));
   if (is_enabled && has_transaction) {
-    co_return Status(
-        StatusCode::kPreconditionFailed,
-        "the source is a backup with pending transactions, so it has only a part of "
-        "an update; let that update finish, or run `deed recover --keep-backup` on it");
+    co_return Status(StatusCode::kPreconditionFailed,
+                     "the source is a backup with pending transactions, so it has only a part of "
+                     "an update; let that update finish, or run `deed recover --keep-backup` on it")
+        .WithDetail(SourceUpdateInProgress{});
   }
   co_return Status();
 }

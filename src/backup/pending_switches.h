@@ -32,8 +32,11 @@ Task<Status> EnablePendingSwitches(const Destination& destination, Put report);
 // Returns whether `pool` has a claim or enabled transactions.
 Task<Result<bool>> CanHavePendingSwitches(const NodeClient& pool);
 
-// Fails with kPreconditionFailed if `source` is between the transactions of an update at
-// `revision`, which is one of its kBackupNamespace.
+// The detail of an error that ends with the update of the source.
+struct SourceUpdateInProgress {};
+
+// Fails with kPreconditionFailed and that detail if `source` is between the transactions of an
+// update at `revision`, which is one of its kBackupNamespace.
 Task<Status> CheckNoPendingSwitch(const NodeClient& source, const std::string& revision);
 
 // Commits the stored transactions, and removes the obsolete ones. If another is refused, it fails

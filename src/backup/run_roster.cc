@@ -8,17 +8,21 @@
 #include "base/bytes.h"
 #include "base/errors.h"
 #include "base/names.h"
+#include "runtime/hash.h"
 #include "server/json.h"
 
 namespace deed {
 namespace {
 
+constexpr const char* kListedPrefix = "work";
 constexpr const char* kRosterPrefix = "work/";
+constexpr std::string_view kQueuePrefix = "work-queue/";  // It outlasts the runs.
 constexpr const char* kLeaderName = "work/leader";
 constexpr std::string_view kMemberPrefix = "work/members/";
 constexpr const char* kTaskPrefix = "work/tasks/";
 constexpr const char* kTaskPath = "task.json";
 constexpr const char* kMemberAttribute = "member";
+constexpr const char* kPrefixAttribute = "prefix_id";
 constexpr const char* kResultsAttribute = "results";
 
 std::string GetMemberName(const std::string& member_id) {
@@ -57,7 +61,11 @@ Task<Result<RunRoster>> ReadRoster(const NodeClient& pool) {
   const auto add_entry = [&](PartInfo info) {
     Attributes attributes = std::move(info.attributes).value_or(Attributes());
     if (info.name == kLeaderName) {
-      roster.leader = {info.version, attributes[kMemberAttribute]};
+      roster.leader = {info.version, attributes[kMemberAttribute], attributes[kPrefixAttribute]};
+    } else if (info.name.starts_with(kQueuePrefix)) {
+      if (!roster.queue_head || info.sequence < roster.queue_head->sequence) {
+        roster.queue_head = {info.name.substr(kQueuePrefix.size()), info.sequence};
+      }
     } else if (info.name.starts_with(kMemberPrefix)) {
       roster.member_versions[info.name.substr(kMemberPrefix.size())] = info.version;
     } else {
@@ -68,32 +76,48 @@ Task<Result<RunRoster>> ReadRoster(const NodeClient& pool) {
     return Status();
   };
   DEED_CO_RETURN_IF_ERROR(co_await pool.VisitParts(
-      kBackupNamespace, {.prefix = kRosterPrefix, .include_attributes = true}, add_entry));
+      kBackupNamespace, {.prefix = kListedPrefix, .include_attributes = true}, add_entry));
   co_return roster;
+}
+
+std::string ComputePrefixId(std::string_view prefix) {
+  return EncodeHex(ViewBytes(ComputeSha256(prefix)).substr(0, 8));
+}
+
+Put CreateQueueEntry(const std::string& prefix_id) {
+  return {.namespace_name = kBackupNamespace,
+          .name = std::string(kQueuePrefix) + prefix_id,
+          .ignore_existing = true,
+          .is_empty = true};
+}
+
+Remove CreateQueueEntryRemoval(const std::string& prefix_id) {
+  return {kBackupNamespace, std::string(kQueuePrefix) + prefix_id, {}, /*ignore_missing=*/true};
 }
 
 Drop CreateRosterDrop() { return {kBackupNamespace, kRosterPrefix, /*is_permanent=*/true}; }
 
 std::vector<Mutation> CreateElection(const std::optional<RunRoster::Leader>& previous,
-                                     const std::string& member_id) {
+                                     const std::string& member_id, const std::string& prefix_id) {
   std::vector<Mutation> mutations;
   if (previous) {
     mutations = {Require{kBackupNamespace, kLeaderName, previous->version}, CreateRosterDrop()};
   }
-  mutations.emplace_back(Put{.namespace_name = kBackupNamespace,
-                             .name = kLeaderName,
-                             .attributes = {{kMemberAttribute, member_id}},
-                             .is_empty = true});
+  mutations.emplace_back(
+      Put{.namespace_name = kBackupNamespace,
+          .name = kLeaderName,
+          .attributes = {{kMemberAttribute, member_id}, {kPrefixAttribute, prefix_id}},
+          .is_empty = true});
   mutations.emplace_back(CreateMemberPut(member_id));
+  mutations.emplace_back(CreateQueueEntryRemoval(prefix_id));
   return mutations;
 }
 
 Task<Status> AddMember(const NodeClient& pool, const RunRoster::Leader& leader,
-                       const std::string& member_id) {
-  DEED_CO_ASSIGN_OR_RETURN(
-      const Outcome outcome,
-      co_await pool.Commit(
-          {Require{kBackupNamespace, kLeaderName, leader.version}, CreateMemberPut(member_id)}));
+                       const std::string& member_id, std::vector<Mutation> mutations) {
+  mutations.emplace_back(Require{kBackupNamespace, kLeaderName, leader.version});
+  mutations.emplace_back(CreateMemberPut(member_id));
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await pool.Commit(std::move(mutations)));
   co_return outcome.kind == OutcomeKind::kCommitted
       ? Status()
       : Status(StatusCode::kPreconditionFailed, outcome.message);

@@ -4,6 +4,7 @@
 //   work/leader          It exists while a shared run does. It names the leader's member.
 //   work/members/ID      Each process of the run replaces its own at intervals.
 //   work/tasks/ID/N      Parts that the leader has assigned to that member, and then their results.
+//   work-queue/ID        A worker with this prefix id waits for the run of another prefix.
 #pragma once
 
 #include <chrono>
@@ -25,6 +26,11 @@ struct RunRoster {
   struct Leader {
     std::string version;  // It identifies the run.
     std::string member_id;
+    std::string prefix_id;
+  };
+  struct QueueEntry {
+    std::string prefix_id;
+    uint64_t sequence = 0;
   };
   struct TaskEntry {
     std::string version;
@@ -32,6 +38,7 @@ struct RunRoster {
   };
 
   std::optional<Leader> leader;
+  std::optional<QueueEntry> queue_head;                // The oldest entry.
   std::map<std::string, std::string> member_versions;  // By id.
   std::map<std::string, TaskEntry> tasks;              // By name.
 };
@@ -44,16 +51,22 @@ struct AssignedTask {
 
 Task<Result<RunRoster>> ReadRoster(const NodeClient& pool);
 
+// Identifies the `prefix` option of a run.
+std::string ComputePrefixId(std::string_view prefix);
+// The two mutations change nothing if the prefix already has, or lacks, an entry in the queue.
+Put CreateQueueEntry(const std::string& prefix_id);
+Remove CreateQueueEntryRemoval(const std::string& prefix_id);
+
 // Returns the mutation that ends any shared run.
 Drop CreateRosterDrop();
 // Returns mutations that start a run of `member_id`. They are refused unless `previous` is the
 // current leader, so that of the workers that see the same roster only one leads.
 std::vector<Mutation> CreateElection(const std::optional<RunRoster::Leader>& previous,
-                                     const std::string& member_id);
+                                     const std::string& member_id, const std::string& prefix_id);
 
-// Fails with kPreconditionFailed if the run of `leader` has ended.
+// Commits `mutations` too. Fails with kPreconditionFailed if the run of `leader` has ended.
 Task<Status> AddMember(const NodeClient& pool, const RunRoster::Leader& leader,
-                       const std::string& member_id);
+                       const std::string& member_id, std::vector<Mutation> mutations);
 // Returns the mutations that remove a member and its tasks.
 std::vector<Mutation> CreateMemberRemoval(const std::string& member_id);
 // Sends a request to the store of `source`, which other calls may avoid by asking a peer.

@@ -53,7 +53,8 @@ Task<Status> CheckSourceMarker(const NodeClient& source, std::string name) {
 }
 
 Task<Status> AdvanceSourceMarker(const NodeClient& source, Destination& destination) {
-  const std::string prefix = "markers/" + (co_await destination.pool().DescribePool()).id + '/';
+  const std::string prefix =
+      kSourceMarkerPrefix + (co_await destination.pool().DescribePool()).id + '/';
   // The id starts with the time, so the oldest markers are listed first.
   const OperationId operation_id = source.CreateOperationId();
   const std::string name = prefix + operation_id.ToString();

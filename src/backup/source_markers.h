@@ -9,6 +9,8 @@
 
 namespace deed {
 
+inline constexpr const char* kSourceMarkerPrefix = "markers/";  // In kBackupNamespace.
+
 // Fails with kPreconditionFailed if `source` lacks the marker `name`, unless that is empty.
 Task<Status> CheckSourceMarker(const NodeClient& source, std::string name);
 

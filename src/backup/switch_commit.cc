@@ -21,6 +21,7 @@ constexpr size_t kConcurrentCopyResolveCount = 16;
 struct CopiedPart {
   std::string name;
   uint64_t sequence = 0;
+  bool has_ttl = false;
   uint64_t manifest_bytes = 0;
 };
 
@@ -136,7 +137,7 @@ Task<Status> CopyNamespace(const Destination& destination, Snapshot snapshot) {
   const NodeClient& pool = destination.pool();
   std::vector<CopiedPart> parts;
   DEED_CO_RETURN_IF_ERROR(co_await pool.VisitParts(snapshot.namespace_name, {}, [&](PartInfo info) {
-    parts.push_back({std::move(info.name), info.sequence});
+    parts.push_back({std::move(info.name), info.sequence, info.ttl_ms > 0});
     return Status();
   }));
   const auto measure_part = [&](size_t index) -> Task<Status> {
@@ -154,6 +155,7 @@ Task<Status> CopyNamespace(const Destination& destination, Snapshot snapshot) {
                               .name = part.name,
                               .to_name = part.name,
                               .to_namespace = snapshot.to_namespace,
+                              .ignore_missing = part.has_ttl,
                               .sequence = part.sequence});
     manifest_bytes += part.manifest_bytes;
     if (clones.size() == kMaxClonesPerCopyStep || manifest_bytes >= kMaxManifestBytesPerCopyStep ||

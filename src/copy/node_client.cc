@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/errors.h"
+#include "catalog/drop_history.h"
 #include "deed/limits.h"
 #include "node/node_components.h"
 #include "node/pool_views.h"
@@ -55,9 +56,12 @@ Task<Result<NamespacePage>> ListNamespacePage(NodeService& service, ListOptions 
                                             service.GetDeadline(timeout));
 }
 
-Task<Result<Outcome>> CommitAfterUploads(NodeService& service, Transaction transaction) {
+Task<Result<Outcome>> CommitAfterUploads(NodeService& service, NodeCore& core,
+                                         Transaction transaction,
+                                         std::shared_ptr<const pb::DropFence> fence) {
   DEED_CO_ASSIGN_OR_RETURN(transaction.timeout, co_await service.WaitForUploads(transaction));
-  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await service.Commit(std::move(transaction)));
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await core.Commit(std::move(transaction),
+                                                                 /*caller=*/nullptr, fence.get()));
   if (outcome.kind != OutcomeKind::kUnresolved) {
     co_return outcome;
   }
@@ -72,7 +76,8 @@ OperationId NodeClient::CreateOperationId() const { return service_->CreateOpera
 
 Task<PoolDescription> NodeClient::DescribePool() const {
   return link_.Run([core = core_]() -> Task<PoolDescription> {
-    co_return PoolDescription{core->GetStatus().pool_id, core->components().settings.chunk_bytes()};
+    co_return PoolDescription{core->GetStatus().pool_id, core->components().settings.chunk_bytes(),
+                              core->components().pool.guard->status()};
   });
 }
 
@@ -100,11 +105,12 @@ Task<Result<PartPage>> NodeClient::ListParts(std::string namespace_name,
 }
 
 Task<Result<Outcome>> NodeClient::TryCommit(std::vector<Mutation> mutations,
-                                            std::optional<OperationId> operation_id) const {
+                                            std::optional<OperationId> operation_id,
+                                            std::shared_ptr<const pb::DropFence> fence) const {
   return link_.Run(
-      [service = service_,
+      [service = service_, core = core_, fence = std::move(fence),
        transaction = Transaction{std::move(mutations), operation_id, timeout_}]() mutable {
-        return CommitAfterUploads(*service, std::move(transaction));
+        return CommitAfterUploads(*service, *core, std::move(transaction), fence);
       });
 }
 
@@ -220,14 +226,19 @@ Task<Result<bool>> NodeClient::ReadIsDeleted(std::string namespace_name,
   co_return properties.is_deleted();
 }
 
-Task<Result<uint64_t>> NodeClient::ReadBaseIndex(std::string namespace_name) const {
+Task<Result<pb::Properties>> NodeClient::ReadStoredProperties(std::string namespace_name) const {
   const auto read = [core = core_, namespace_name, timeout = timeout_] {
     NodeComponents& node = core->components();
     return node.sharded_reader.ReadProperties(namespace_name, node.runtime.GetTime() + timeout);
   };
-  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
-                           co_await RunWithRetries([&] { return link_.Run(read); }));
-  co_return properties.base_index();
+  co_return co_await RunWithRetries([&] { return link_.Run(read); });
+}
+
+Task<Result<ShardDrops>> NodeClient::ReadDrops(std::string namespace_name) const {
+  const auto read = [core = core_, namespace_name, timeout = timeout_] {
+    return core->ReadDrops(namespace_name, core->components().runtime.GetTime() + timeout);
+  };
+  co_return co_await RunWithRetries([&] { return link_.Run(read); });
 }
 
 Task<Result<std::string>> NodeClient::ReadFileOrEmpty(std::string namespace_name, std::string name,

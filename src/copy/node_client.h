@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -16,13 +17,20 @@
 
 namespace deed {
 
+namespace pb {
+class DropFence;
+class Properties;
+}  // namespace pb
+
 class NodeCore;
 class NodeService;
 struct PoolViewsRequest;
+struct ShardDrops;
 
 struct PoolDescription {
   std::string id;
   uint64_t chunk_bytes = 0;
+  Status stop_status = {};  // An error once the node has stopped for good.
 };
 
 // The calls that a backup, an import or an export makes on a node of its process. These protocols
@@ -55,9 +63,10 @@ class NodeClient {
   Task<Result<std::optional<Part>>> TryFindPart(std::string namespace_name, std::string name) const;
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options) const;
   // The timeout restarts while the uploads make progress. An unresolved outcome is a transient
-  // error.
+  // error. See NodeCore::Commit for `fence`.
   Task<Result<Outcome>> TryCommit(std::vector<Mutation> mutations,
-                                  std::optional<OperationId> operation_id = std::nullopt) const;
+                                  std::optional<OperationId> operation_id = std::nullopt,
+                                  std::shared_ptr<const pb::DropFence> fence = nullptr) const;
   // Passes every file of `part` to `consumers`.
   Task<Status> StreamPart(const Part& part, std::vector<BatchConsumer> consumers) const;
   Task<Result<View>> OpenView(std::string namespace_name, std::chrono::milliseconds lease) const;
@@ -80,9 +89,9 @@ class NodeClient {
   Task<Result<std::optional<VersionedProperties>>> FindProperties(std::string namespace_name) const;
   // An empty `revision` selects the current state. Any other must be that of an open view.
   Task<Result<bool>> ReadIsDeleted(std::string namespace_name, std::string revision) const;
-  // Returns a number that each rename or exchange of the namespace raises. It is 0 before the
-  // first.
-  Task<Result<uint64_t>> ReadBaseIndex(std::string namespace_name) const;
+  // Also for a namespace that is deleted or has no properties.
+  Task<Result<pb::Properties>> ReadStoredProperties(std::string namespace_name) const;
+  Task<Result<ShardDrops>> ReadDrops(std::string namespace_name) const;
   // Returns no bytes if the name is absent.
   Task<Result<std::string>> ReadFileOrEmpty(std::string namespace_name, std::string name,
                                             std::string path) const;

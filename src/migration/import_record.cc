@@ -8,8 +8,12 @@
 
 #include "base/bytes.h"
 #include "base/errors.h"
+#include "catalog/drop_history.h"
+#include "catalog/properties.h"
+#include "catalog/restore_history.h"
 #include "copy/part_uploader.h"
 #include "deed/limits.h"
+#include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "runtime/hash.h"
 
@@ -27,11 +31,71 @@ std::string ComputeShortDigest(std::string_view text) {
   return EncodeHex(ViewBytes(ComputeSha256(text)).substr(0, kDigestBytes));
 }
 
+std::string GetTableMarkerName(std::string_view marker_prefix, std::string_view suffix) {
+  return fmt::format("{}{}{}", marker_prefix.substr(0, marker_prefix.find('/')), kTableMarkerInfix,
+                     suffix);
+}
+
+Put CreateTableMarker(std::string marker_namespace, std::string name) {
+  return {.namespace_name = std::move(marker_namespace),
+          .name = std::move(name),
+          .ignore_existing = true,
+          .is_empty = true};
+}
+
 Task<Status> CommitMarkers(const NodeClient& node, std::vector<Mutation> mutations) {
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await node.Commit(std::move(mutations)));
   co_return outcome.kind == OutcomeKind::kCommitted
       ? Status()
       : Status(StatusCode::kUnavailable, outcome.message);
+}
+
+struct StoredTable {
+  pb::DropFence fence;
+  pb::Properties properties;
+  std::string marker_name;  // See ReadTableMarkerName.
+};
+
+Task<Result<StoredTable>> ReadStoredTable(const NodeClient& node, MarkedNamespace marked) {
+  StoredTable table;
+  ShardDrops drops;
+  if (!marked.name.empty()) {
+    DEED_CO_ASSIGN_OR_RETURN(drops, co_await node.ReadDrops(marked.name));
+    DEED_CO_ASSIGN_OR_RETURN(table.properties, co_await node.ReadStoredProperties(marked.name));
+  }
+  table.fence = std::move(drops.fence);
+  uint64_t copy_index_sum = 0;  // No term ever falls, so each further copy raises it.
+  for (const pb::RestoreHistory& history : drops.restores) {
+    const uint64_t index = FindOtherRestoreIndex(history, kImportStateDigest);
+    if (index == UINT64_MAX) {
+      co_return table;
+    }
+    copy_index_sum += index;
+  }
+  // A rename into an unwritten namespace can leave the base index 0.
+  std::string origin = fmt::format("{} {}", copy_index_sum, table.properties.base_index());
+  for (const pb::Properties::FormerName& former : table.properties.former_names()) {
+    origin +=
+        fmt::format(" {} {}", ComputeShortDigest(former.namespace_name()), former.max_index());
+  }
+  table.marker_name = GetTableMarkerName(marked.marker_prefix, ComputeShortDigest(origin));
+  co_return table;
+}
+
+// The result has a `marker_name`.
+Task<Result<StoredTable>> WaitForStoredTable(const NodeClient& node, MarkedNamespace marked) {
+  const TimePoint deadline = node.runtime().GetTime() + ClampTimeout(node.timeout());
+  for (Backoff backoff(node.runtime(), 20ms, 1s);;) {
+    DEED_CO_ASSIGN_OR_RETURN(StoredTable table, co_await ReadStoredTable(node, marked));
+    if (!table.marker_name.empty()) {
+      co_return table;
+    }
+    if (!co_await backoff.Wait(deadline)) {
+      co_return MakeError(StatusCode::kUnavailable,
+                          "a restore or a snapshot into namespace {} is in progress",
+                          QuoteText(marked.name));
+    }
+  }
 }
 
 }  // namespace
@@ -42,22 +106,46 @@ std::string GetImportMarkerPrefix(std::string_view namespace_name) {
 
 bool IsTableMarker(std::string_view marker_name) { return marker_name.contains(kTableMarkerInfix); }
 
-Task<Result<std::vector<std::string>>> SelectImportedNamespaces(
-    const NodeClient& node, std::vector<std::string> namespace_names, std::string marker_namespace,
-    std::string revision) {
-  std::set<std::string> prefixes;
+std::string GetCopiedTableMarkerName(std::string_view marker_name) {
+  return GetTableMarkerName(marker_name, "copied");
+}
+
+Task<Result<std::vector<MarkedNamespace>>> ListMarkedNamespaces(
+    const NodeClient& node, const std::vector<std::string>& namespace_names,
+    std::string marker_namespace, std::string revision) {
+  std::map<std::string, std::string> names;  // By their marker prefixes.
+  for (const std::string& name : namespace_names) {
+    names[GetImportMarkerPrefix(name)] = name;
+  }
+  std::vector<MarkedNamespace> namespaces;
   ListOptions options{.limit = kMaxListLimit, .delimiter = "/", .revision = std::move(revision)};
   const auto list_page = [&] { return node.ListParts(marker_namespace, options); };
   for (bool is_truncated = true; is_truncated;) {
     DEED_CO_ASSIGN_OR_RETURN(const PartPage page, co_await node.RunWithRetries(list_page));
-    prefixes.insert(page.common_prefixes.begin(), page.common_prefixes.end());
+    for (const std::string& prefix : page.common_prefixes) {
+      namespaces.push_back({prefix, names[prefix]});
+    }
     options = {.limit = kMaxListLimit, .page_token = page.next_page_token};
     is_truncated = page.is_truncated;
   }
-  std::erase_if(namespace_names, [&](const std::string& name) {
-    return !prefixes.contains(GetImportMarkerPrefix(name));
-  });
-  co_return namespace_names;
+  co_return namespaces;
+}
+
+Task<Result<std::string>> ReadTableMarkerName(const NodeClient& node, MarkedNamespace marked) {
+  DEED_CO_ASSIGN_OR_RETURN(StoredTable table, co_await ReadStoredTable(node, std::move(marked)));
+  co_return std::move(table.marker_name);
+}
+
+Task<Status> ConvertCopiedTableMarker(const NodeClient& node, std::string marker_namespace,
+                                      MarkedNamespace marked) {
+  DEED_CO_ASSIGN_OR_RETURN(const StoredTable table, co_await WaitForStoredTable(node, marked));
+  const Remove remove{marker_namespace, GetCopiedTableMarkerName(table.marker_name)};
+  DEED_CO_ASSIGN_OR_RETURN(
+      const Outcome outcome,
+      co_await node.Commit({remove, CreateTableMarker(marker_namespace, table.marker_name)}));
+  co_return outcome.kind == OutcomeKind::kCommitted || outcome.reason == Reason::kNotFound
+      ? Status()
+      : Status(StatusCode::kUnavailable, outcome.message);
 }
 
 ImportRecord::ImportRecord(const NodeClient& node, std::string namespace_name)
@@ -67,18 +155,21 @@ ImportRecord::ImportRecord(const NodeClient& node, std::string namespace_name)
                                                                     : kMarkerNamespaces.back()),
       marker_prefix_(GetImportMarkerPrefix(namespace_name_)) {}
 
-Task<Status> ImportRecord::Open() {
-  DEED_CO_ASSIGN_OR_RETURN(base_index_, co_await node_.ReadBaseIndex(namespace_name_));
-  co_return Status();
-}
-
-Task<Status> ImportRecord::CheckTable() const {
-  DEED_CO_ASSIGN_OR_RETURN(const uint64_t base_index,
-                           co_await node_.ReadBaseIndex(namespace_name_));
-  co_return base_index == base_index_
-      ? Status()
-      : Status(StatusCode::kPreconditionFailed,
-               "the namespace was renamed or exchanged during the import");
+Task<Result<ImportRecord::TableState>> ImportRecord::ReadTable() {
+  DEED_CO_ASSIGN_OR_RETURN(StoredTable table,
+                           co_await WaitForStoredTable(node_, {marker_prefix_, namespace_name_}));
+  if (table_marker_name_.empty()) {
+    table_marker_name_ = table.marker_name;
+  } else if (table.marker_name != table_marker_name_) {
+    co_return Status(StatusCode::kPreconditionFailed,
+                     "the namespace was renamed or exchanged during the import, or has received "
+                     "the parts of a snapshot or a restore");
+  }
+  table.fence.set_properties_version(FormatPropertiesVersion(table.properties));
+  table.fence.set_restored_state_digest(kImportStateDigest);
+  table.fence.set_excludes_other_restores(true);
+  co_return TableState{DecodeProperties(table.properties), table.properties.is_deleted(),
+                       std::make_shared<const pb::DropFence>(std::move(table.fence))};
 }
 
 Task<Result<ImportRecord::MarkerVersions>> ImportRecord::ListMarkers() const {
@@ -166,30 +257,14 @@ Task<Status> ImportRecord::MarkBoundNames() const {
       [&](size_t index) { return CommitMarkers(node_, std::move(batches[index])); });
 }
 
-Task<Result<bool>> ImportRecord::BelongsToTable(std::string revision) const {
-  if (base_index_ == 0) {
-    co_return true;
-  }
-  DEED_CO_ASSIGN_OR_RETURN(
-      const auto marker,
-      co_await node_.FindFirstPart(
-          marker_namespace_, {.prefix = GetTableMarkerName(), .revision = std::move(revision)}));
+Task<Result<bool>> ImportRecord::BelongsToTable() const {
+  DEED_CO_ASSIGN_OR_RETURN(const auto marker,
+                           co_await node_.FindPart(marker_namespace_, table_marker_name_));
   co_return marker.has_value();
 }
 
 Task<Status> ImportRecord::AssignToTable() const {
-  if (base_index_ == 0) {
-    co_return Status();
-  }
-  const Put put{.namespace_name = marker_namespace_,
-                .name = GetTableMarkerName(),
-                .ignore_existing = true,
-                .is_empty = true};
-  co_return co_await CommitMarkers(node_, {put});
-}
-
-Task<Result<std::optional<PartInfo>>> ImportRecord::FindFirstMarker() const {
-  return node_.FindFirstPart(marker_namespace_, {.prefix = marker_prefix_});
+  return CommitMarkers(node_, {CreateTableMarker(marker_namespace_, table_marker_name_)});
 }
 
 Task<Result<bool>> ImportRecord::HasMarker(std::string_view name) const {
@@ -212,11 +287,6 @@ Result<Put> ImportRecord::CreateMarker(std::string_view name) const {
 
 std::string ImportRecord::GetMarkerName(std::string_view name) const {
   return marker_prefix_ + ComputeShortDigest(name);
-}
-
-std::string ImportRecord::GetTableMarkerName() const {
-  return fmt::format("{}{}{:016x}", ComputeShortDigest(namespace_name_), kTableMarkerInfix,
-                     base_index_);
 }
 
 }  // namespace deed

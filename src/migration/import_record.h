@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -18,33 +19,58 @@ namespace deed {
 // Returns the start of the names of all markers of `namespace_name`. It ends with their only slash.
 std::string GetImportMarkerPrefix(std::string_view namespace_name);
 
-// Returns true for the marker that names the table of the other markers. It is valid only in its
-// own pool.
+// Returns true for a marker that names the table of the other markers, instead of a part.
 bool IsTableMarker(std::string_view marker_name);
 
-// Returns those of `namespace_names` that have markers in `marker_namespace` at `revision`. An
-// empty `revision` selects the current instant.
-Task<Result<std::vector<std::string>>> SelectImportedNamespaces(
-    const NodeClient& node, std::vector<std::string> namespace_names, std::string marker_namespace,
-    std::string revision);
+// Returns the name that the table marker `marker_name` has in a backup. The indexes of that pool
+// are others, and change with each update, so the recovery converts it again.
+std::string GetCopiedTableMarkerName(std::string_view marker_name);
+
+// A namespace that has markers.
+struct MarkedNamespace {
+  std::string marker_prefix;
+  // Empty if it was never written in this pool, since a backup omits empty namespaces.
+  std::string name;
+};
+
+// Returns those with markers in `marker_namespace` at `revision`, which may be empty for the
+// current instant. It finds their names among `namespace_names`.
+Task<Result<std::vector<MarkedNamespace>>> ListMarkedNamespaces(
+    const NodeClient& node, const std::vector<std::string>& namespace_names,
+    std::string marker_namespace, std::string revision);
+
+// Returns the name of the table marker that shows the markers to be those of the current table.
+// Returns no bytes while a restore or a snapshot into it is in progress.
+Task<Result<std::string>> ReadTableMarkerName(const NodeClient& node, MarkedNamespace marked);
+
+// Replaces the table marker that a backup has copied, if there is one, with that of this pool.
+Task<Status> ConvertCopiedTableMarker(const NodeClient& node, std::string marker_namespace,
+                                      MarkedNamespace marked);
 
 // The names that imports have brought into one namespace. Each has a marker: a part without files
 // in a namespace of markers. It tells a part that a merge has replaced from one that is still to be
 // imported.
 //
-// Markers stay with the name of the namespace. After a rename or an exchange, they count as those
-// of its table only if a *table marker* has the base index (S153) of that table. A *retired* marker
-// is from before the namespace was emptied, or from another table.
+// Markers stay with the name of the namespace, whereas a transfer, a snapshot or a restore gives it
+// the parts of another table. So they are complete only beside a *table marker* with the positions
+// of the latest such events. A *retired* marker is from before the namespace was emptied, or from
+// another table.
 class ImportRecord {
  public:
   using SourceVisit = std::function<Task<Status>(PartVisitor)>;
 
   ImportRecord(const NodeClient& node, std::string namespace_name);
 
-  // Notes which table the namespace has. Required before the other methods.
-  Task<Status> Open();
-  // Fails with kPreconditionFailed if the namespace has had a transfer since Open.
-  Task<Status> CheckTable() const;
+  struct TableState {
+    std::optional<VersionedProperties> properties;
+    bool is_deleted = false;
+    // Refuses a put once the table or its properties may be others.
+    std::shared_ptr<const pb::DropFence> fence;
+  };
+
+  // The first call notes which table the namespace has, and is required before the other methods.
+  // A later one fails with kPreconditionFailed if the table is another.
+  Task<Result<TableState>> ReadTable();
 
   // If the namespace has no part, as after a drop, removes the markers of the parts that
   // `visit_source` visits. The others are retired, since the source may hold merged forms of their
@@ -56,12 +82,11 @@ class ImportRecord {
   // it.
   Task<Status> MarkBoundNames() const;
 
-  // Returns true unless a transfer has followed the markers at `revision` of their namespace.
-  Task<Result<bool>> BelongsToTable(std::string revision = "") const;
+  // Returns true if the table has its table marker.
+  Task<Result<bool>> BelongsToTable() const;
   // States that each name that was imported into the namespace's table has a marker.
   Task<Status> AssignToTable() const;
 
-  Task<Result<std::optional<PartInfo>>> FindFirstMarker() const;
   // These two make one try.
   Task<Result<bool>> HasMarker(std::string_view name) const;
   Task<Result<bool>> HasRetiredMarker(std::string_view name) const;
@@ -72,7 +97,6 @@ class ImportRecord {
   using MarkerVersions = std::map<std::string, std::string>;  // By name.
 
   std::string GetMarkerName(std::string_view name) const;
-  std::string GetTableMarkerName() const;
   // Omits the table markers.
   Task<Result<MarkerVersions>> ListMarkers() const;
   // Removes those of `markers` that `forgotten_names` has, and retires the others.
@@ -82,7 +106,7 @@ class ImportRecord {
   const std::string namespace_name_;
   const std::string marker_namespace_;
   const std::string marker_prefix_;
-  uint64_t base_index_ = 0;  // 0 if the namespace has had no transfer.
+  std::string table_marker_name_;
 };
 
 }  // namespace deed

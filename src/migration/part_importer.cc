@@ -40,8 +40,7 @@ Status MakeDeletedError() {
 }  // namespace
 
 Task<Status> PartImporter::Start() {
-  DEED_CO_RETURN_IF_ERROR(co_await record_.Open());
-  DEED_CO_RETURN_IF_ERROR(co_await ReadProperties());
+  DEED_CO_ASSIGN_OR_RETURN(table_, co_await record_.ReadTable());
   if (options_.restarts) {
     // It covers all shares and prefixes, since their runs may find the namespace no longer empty.
     const Selection all_names{.allows_empty = true};
@@ -55,38 +54,44 @@ Task<Status> PartImporter::Start() {
   DEED_CO_ASSIGN_OR_RETURN(const auto part,
                            co_await node_.FindFirstPart(options_.namespace_name, {}));
   was_namespace_empty_ = !part;
-  is_record_complete_ = was_namespace_empty_ || options_.is_first_import;
-  DEED_CO_ASSIGN_OR_RETURN(const bool belongs_to_table, co_await record_.BelongsToTable());
+  DEED_CO_ASSIGN_OR_RETURN(has_table_marker_, co_await record_.BelongsToTable());
+  is_record_complete_ = has_table_marker_ || was_namespace_empty_ || options_.is_first_import;
   if (options_.is_first_import && !was_namespace_empty_) {
     DEED_CO_RETURN_IF_ERROR(co_await record_.RetireMarkersOfOtherTable());
     DEED_CO_RETURN_IF_ERROR(co_await record_.MarkBoundNames());
-  }
-  if (is_record_complete_ && !belongs_to_table) {
-    DEED_CO_RETURN_IF_ERROR(co_await record_.AssignToTable());
-  } else if (!is_record_complete_ && belongs_to_table) {
-    DEED_CO_ASSIGN_OR_RETURN(const auto marker, co_await record_.FindFirstMarker());
-    is_record_complete_ = marker.has_value();
+    DEED_CO_RETURN_IF_ERROR(co_await CommitTableMarker());
   }
   co_return Status();
 }
 
-Task<Status> PartImporter::ReadProperties() {
-  const bool had_properties = stored_properties_.has_value();
-  DEED_CO_ASSIGN_OR_RETURN(auto stored, co_await node_.FindProperties(options_.namespace_name));
-  // A transfer changes their version, so a put that requires it binds its part in this table.
-  DEED_CO_RETURN_IF_ERROR(co_await record_.CheckTable());
-  if (stored) {
-    stored_properties_ = std::move(stored);
-  } else if (had_properties) {
+Task<Status> PartImporter::ReadTable() {
+  const bool was_deleted = table_.is_deleted;
+  DEED_CO_ASSIGN_OR_RETURN(ImportRecord::TableState table, co_await record_.ReadTable());
+  if (table.is_deleted && !was_deleted) {
     co_return MakeDeletedError();
+  }
+  if (!table.is_deleted) {
+    table_ = std::move(table);
+  }
+  co_return Status();
+}
+
+Task<Status> PartImporter::CommitTableMarker() {
+  if (is_record_complete_ && !has_table_marker_) {
+    DEED_CO_RETURN_IF_ERROR(co_await record_.AssignToTable());
+    has_table_marker_ = true;
   }
   co_return Status();
 }
 
 Status PartImporter::CheckAttributes() const {
-  if (is_export_ && stored_properties_ && !options_.overwrites &&
+  if (table_.is_deleted && !is_export_ && !options_.restarts) {
+    return {StatusCode::kPreconditionFailed,
+            "the namespace is deleted; --restart creates it again"};
+  }
+  if (is_export_ && table_.properties && !options_.overwrites &&
       source_properties_.value_or(NamespaceProperties()).attributes !=
-          stored_properties_->properties.attributes) {
+          table_.properties->properties.attributes) {
     return {StatusCode::kPreconditionFailed,
             "the properties of the namespace have other attributes than those of the export; "
             "--overwrite imports the part under them"};
@@ -101,16 +106,19 @@ Task<Status> PartImporter::PlanProperties(std::optional<NamespaceProperties> pro
 }
 
 Task<Status> PartImporter::CommitProperties() {
-  if (!source_properties_ || stored_properties_) {
+  // Only properties create a deleted namespace again.
+  const bool recreates = table_.is_deleted && (is_export_ || options_.restarts);
+  if (table_.properties || (!source_properties_ && !recreates)) {
     co_return Status();
   }
-  const SetProperties set{options_.namespace_name, *source_properties_};
+  const SetProperties set{options_.namespace_name,
+                          source_properties_.value_or(NamespaceProperties())};
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await node_.Commit({set}));
   if (outcome.kind != OutcomeKind::kCommitted && outcome.reason != Reason::kAlreadyExists) {
     co_return Status(StatusCode::kPreconditionFailed, outcome.message);
   }
-  DEED_CO_RETURN_IF_ERROR(co_await ReadProperties());
-  co_return stored_properties_ ? Status() : MakeDeletedError();
+  DEED_CO_RETURN_IF_ERROR(co_await ReadTable());
+  co_return table_.properties ? Status() : MakeDeletedError();
 }
 
 Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
@@ -127,6 +135,7 @@ Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
                            stored ? co_await IsUpToDate(part, *stored)
                                   : co_await IsAbsentNameSkipped(part.name, has_marker));
   std::vector<Mutation> mutations;
+  std::shared_ptr<const pb::DropFence> fence;
   std::unique_ptr<PartPipeline::WindowShare> window_share;
   if (!is_skipped) {
     DEED_CO_RETURN_IF_ERROR(CheckAttributes());
@@ -136,10 +145,7 @@ Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
     DEED_CO_RETURN_IF_ERROR(CheckAttributes());
     put.if_version = stored ? std::optional(stored->info.version) : std::nullopt;
     mutations.emplace_back(std::move(put));
-    if (stored_properties_) {
-      mutations.emplace_back(
-          RequireProperties{options_.namespace_name, stored_properties_->version});
-    }
+    fence = table_.fence;
   }
   if (is_skipped && !stored) {  // Its marker may be retired, and must stay so.
     co_return PartResult{.is_copied = false, .size = part.GetSize()};
@@ -149,7 +155,8 @@ Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
     DEED_CO_ASSIGN_OR_RETURN(mutations.emplace_back(), record_.CreateMarker(part.name));
   }
   if (!mutations.empty()) {
-    DEED_CO_RETURN_IF_ERROR(co_await CommitMutations(part, std::move(mutations)));
+    DEED_CO_RETURN_IF_ERROR(co_await CommitTableMarker());
+    DEED_CO_RETURN_IF_ERROR(co_await CommitMutations(part, std::move(mutations), std::move(fence)));
   }
   co_return PartResult{.is_copied = !is_skipped, .size = part.GetSize()};
 }
@@ -167,10 +174,10 @@ Task<Result<bool>> PartImporter::IsAbsentNameSkipped(const std::string& name,
   if (!has_marker && !is_record_complete_) {
     co_return Status(
         StatusCode::kPreconditionFailed,
-        "the table has parts but no record of an import, as after its rename or "
-        "exchange, so a merge may have replaced this one; pass --first-import if no "
-        "import has written to the table, or --if-removed import to import the part in "
-        "any case");
+        "the table has parts but no complete record of its imports, as after a rename, an "
+        "exchange, a snapshot, a restore or an upgrade, so a merge may have replaced this one; "
+        "pass --first-import if no import under another name has bound it, or --if-removed import "
+        "to import the part in any case");
   }
   if (!has_marker && (!is_retired || policy == RemovedPartPolicy::kImportOnce)) {
     co_return false;
@@ -285,12 +292,13 @@ Task<Result<Put>> PartImporter::UploadPart(const PlainPart& part) const {
   co_return put;
 }
 
-Task<Status> PartImporter::CommitMutations(const PlainPart& part, std::vector<Mutation> mutations) {
+Task<Status> PartImporter::CommitMutations(const PlainPart& part, std::vector<Mutation> mutations,
+                                           std::shared_ptr<const pb::DropFence> fence) {
   const OperationId id = CreateOperationId(part, node_.CreateOperationId().GetTimestampMs());
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
-                           co_await node_.TryCommit(std::move(mutations), id));
+                           co_await node_.TryCommit(std::move(mutations), id, std::move(fence)));
   if (outcome.kind == OutcomeKind::kRefused && outcome.reason != Reason::kAlreadyExists) {
-    DEED_CO_RETURN_IF_ERROR(co_await ReadProperties());
+    DEED_CO_RETURN_IF_ERROR(co_await ReadTable());
   }
   // The puts are conditional, so at most one try takes effect, and the next try resolves the name.
   co_return outcome.kind == OutcomeKind::kCommitted

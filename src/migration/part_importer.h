@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -36,7 +37,9 @@ class PartImporter {
  private:
   // Returns true if an absent name is skipped, and false if it is imported.
   Task<Result<bool>> IsAbsentNameSkipped(const std::string& name, bool has_marker) const;
-  Task<Status> ReadProperties();
+  Task<Status> ReadTable();
+  // Precedes the first marker of a part, so an import that binds none changes nothing.
+  Task<Status> CommitTableMarker();
   // Fails if the parts must not be bound under the properties that were read last.
   Status CheckAttributes() const;
   OperationId CreateOperationId(const PlainPart& part, uint64_t timestamp_ms) const;
@@ -48,7 +51,8 @@ class PartImporter {
   // Returns true if `stored` has the content of `part`. Fails if it must not be replaced.
   Task<Result<bool>> IsUpToDate(const PlainPart& part, const Part& stored) const;
   Task<Result<Put>> UploadPart(const PlainPart& part) const;
-  Task<Status> CommitMutations(const PlainPart& part, std::vector<Mutation> mutations);
+  Task<Status> CommitMutations(const PlainPart& part, std::vector<Mutation> mutations,
+                               std::shared_ptr<const pb::DropFence> fence);
 
   const NodeClient& node_;
   Source& source_;
@@ -57,7 +61,8 @@ class PartImporter {
   ImportRecord record_{node_, options_.namespace_name};
   bool is_export_ = false;
   std::optional<NamespaceProperties> source_properties_;
-  std::optional<VersionedProperties> stored_properties_;  // Each put requires their version.
+  ImportRecord::TableState table_;  // Each put has its fence.
+  bool has_table_marker_ = false;
   bool was_namespace_empty_ = false;
   // Every name that was ever imported has a marker. Otherwise this run writes no markers either,
   // since they would make a later run trust the record.

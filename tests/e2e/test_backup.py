@@ -96,6 +96,28 @@ def start_slow_backup(source, backup, *options):
     return process
 
 
+@pytest.mark.parametrize("is_assembled", [False, True])
+def test_ttl_ends_in_the_backup_during_a_run(start_cluster, backup, tmp_path, is_assembled):
+    source = start_cluster(1, "--in-memory", "--latency", "express", "--pack-threshold", "0")
+    writer = source.nodes[0]
+    put = {"type": "put", "namespace": "t", "empty": True}
+    writer.commit(put | {"name": "kept"}, put | {"name": "marker", "ttl_ms": 15_000}).expect(200)
+    run_json(source, *backup.command)
+    writer.request("DELETE", format_path("t", "parts", "marker"))
+    publish_parts(writer, "t", create_parts(60, file_count=1))
+    if is_assembled:
+        add_obsolete_parts(backup, "kept", tmp_path)
+    with backup.start_node() as node, start_slow_backup(source, backup) as process:
+        with pause_process(process):
+            # A refused write makes the server the leader.
+            node.commit({"type": "remove", "namespace": "t", "name": "absent"}).expect(412)
+            wait_until(lambda: node.resolve("t", "marker").status == 404, "the end of the TTL")
+            source.set_faults()
+        _, error_output = process.communicate(timeout=TIMEOUT_S)
+    assert process.returncode == 0, error_output
+    assert list_manifest_ids(backup, "t") == list_manifest_ids(source, "t")
+
+
 def test_run_keeps_its_instant_beyond_its_lease_while_the_collector_deletes(start_cluster, backup):
     options = ("--gc-interval", "0.2", "--gc-retention", "0", "--pack-threshold", "0")
     source = start_cluster(1, "--in-memory", "--latency", "express", *options)
@@ -273,7 +295,7 @@ def test_markers_of_imports_follow_their_namespace(start_cluster, backup, tmp_pa
         source.run_deed("rm", name, "p3")
     run_json(source, *backup.command, "--prefix", "updated")
 
-    backup.run_deed("drop", ".deed-backup", "--permanent")
+    backup.run_deed("recover")
     for name in names:
         run_json(backup, "import", name, tree, "--if-removed", "skip")
         assert list(list_manifest_ids(backup, name)) == ["merged"] + ["p3"] * (name != "updated")
@@ -394,7 +416,8 @@ def test_backup_completes_while_imports_create_tables(start_cluster, backup, tmp
         list(results)
     names = set(backup.run_deed("ls").stdout.decode().split())
     assert expected_names <= names
-    assert len(list_manifest_ids(backup, "~deed-import")) == report["parts"]
+    markers = list_manifest_ids(backup, "~deed-import")
+    assert sum("/table-" not in name for name in markers) == report["parts"]
 
 
 def test_cluster_directory_identifies_the_source(start_cluster, backup, tmp_path):

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from backups import Backup, list_manifest_ids
-from harness import format_path, read_directory, write_directory
+from harness import TIMEOUT_S, format_path, read_directory, wait_until, write_directory
 from migration import SourceStore, publish_parts, run_json
 
 
@@ -66,6 +66,128 @@ def test_recovered_backup_trusts_only_the_markers_of_its_tables(start_cluster, t
     run_json(backup, "import", "t.new", create_source(tmp_path / "r", "r"))
     assert list(list_manifest_ids(backup, "t")) == ["merged"]
     assert list(list_manifest_ids(backup, "t.new")) == ["o", "q", "r"]
+
+
+@pytest.mark.parametrize("copy_kind", ["snapshot", "restore"])
+def test_markers_from_before_a_copy_prove_nothing(cluster, namespace, tmp_path, copy_kind):
+    node, loaded = cluster.nodes[0], f"{namespace}.loaded"
+    run_json(cluster, "import", namespace, create_source(tmp_path / "old", "o"))
+    source = create_source(tmp_path / "new", "p1", "p2")
+    run_json(cluster, "import", loaded, source)
+    cluster.run_deed("drop", namespace)
+    if copy_kind == "snapshot":
+        snapshot = {"type": "snapshot", "namespace": loaded, "to_namespace": namespace}
+        node.commit(snapshot).expect(200)
+    else:
+        revision = run_json(cluster, "view", "open", loaded)["revision"]
+        cluster.run_deed("restore", loaded, "--revision", revision, "--to", namespace)
+    merge_parts(node, namespace, "p1", "p2")
+    result = cluster.run_deed("import", namespace, source, "--if-removed", "skip", exit_code=1)
+    assert b"--first-import" in result.stderr
+    assert node.list_names(namespace) == ["merged"]
+
+
+def test_record_outlasts_the_import_of_an_export_and_an_undo(cluster, namespace, tmp_path):
+    target = f"{namespace}.copy"
+    run_json(cluster, "import", target, export_table(cluster, namespace, tmp_path / "x", "s"))
+    operation_id = run_json(cluster, "drop", target)["operation_id"]
+    cluster.run_deed("restore", target, "--before", operation_id, "--to", target)
+    run_json(cluster, "import", target, create_source(tmp_path / "q", "q"))
+    assert cluster.nodes[0].list_names(target) == ["q", "s"]
+
+
+def remove_table_markers(pool):
+    """Leaves the markers that version 0.5 writes."""
+    names = [name for name in list_manifest_ids(pool, "~deed-import") if "/table-" in name]
+    assert names
+    for name in names:
+        pool.run_deed("rm", "~deed-import", name)
+
+
+def test_recovery_does_not_trust_the_markers_of_an_older_run(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory")
+    backup = Backup(start_cluster(1, "--in-memory"), tmp_path / "node.log")
+    run_json(cluster, "import", "t", create_source(tmp_path / "old", "o1", "o2"))
+    merge_parts(cluster.nodes[0], "t", "o1", "o2")
+    run_json(cluster, *backup.command)
+    remove_table_markers(backup)
+    backup.run_deed("recover")
+    source = create_source(tmp_path / "later", "o1", "o2", "p")
+    arguments = ("import", "t", source, "--if-removed", "skip")
+    assert b"--first-import" in backup.run_deed(*arguments, exit_code=1).stderr
+    run_json(backup, *arguments, "--first-import")
+    assert list(list_manifest_ids(backup, "t")) == ["merged", "p"]
+
+
+def test_backup_of_a_backup_keeps_the_record(start_cluster, tmp_path):
+    cluster, store = start_cluster(1, "--in-memory"), start_cluster(1, "--in-memory")
+    first, second = (Backup(store, tmp_path / "node.log", name) for name in ("first", "second"))
+    run_json(cluster, "import", "t", create_source(tmp_path / "source", "p1", "p2"))
+    merge_parts(cluster.nodes[0], "t", "p1", "p2")
+    run_json(cluster, *first.command)
+    first.run_deed("rename-namespace", "t", "assembly")  # As an update may.
+    first.run_deed("rename-namespace", "assembly", "t")
+    first.run_deed("recover", "--keep-backup")
+    run_json(first, *second.command)
+    second.run_deed("recover")
+    source = create_source(tmp_path / "later", "p1", "p2", "q")
+    run_json(second, "import", "t", source, "--if-removed", "skip")
+    assert list(list_manifest_ids(second, "t")) == ["merged", "q"]
+
+
+def test_markers_of_an_empty_table_stay_its_own_in_backups(start_cluster, tmp_path):
+    cluster, store = start_cluster(1, "--in-memory"), start_cluster(1, "--in-memory")
+    first, second = (Backup(store, tmp_path / "node.log", name) for name in ("first", "second"))
+    old, new = create_source(tmp_path / "old", "o"), create_source(tmp_path / "new", "p1", "p2")
+    run_json(cluster, "import", "t", old)
+    cluster.run_deed("drop", "t")
+    publish_parts(cluster.nodes[0], "other", {"p": {}})
+    run_json(cluster, *first.command)
+    run_json(first, *second.command)
+    second.run_deed("recover")
+    assert b"--restart" in second.run_deed("import", "t", old, exit_code=1).stderr
+    run_json(second, "import", "t.new", new, "--concurrency", 1)
+    second.run_deed("rm", "t.new", "p2")
+    second.run_deed("rename-namespace", "t.new", "t")
+    assert b"--first-import" in second.run_deed("import", "t", new, exit_code=1).stderr
+    assert list(list_manifest_ids(second, "t")) == ["p1"]
+
+
+@pytest.mark.parametrize("change", ["schema", "exchange"])
+def test_import_without_properties_notices_a_change(start_cluster, tmp_path, change):
+    cluster = start_cluster(1, "--in-memory", "--latency", "s3")
+    node, part_count = cluster.nodes[0], 200
+    puts = [
+        {"type": "put", "namespace": "s", "name": f"p{index:03}"} for index in range(part_count)
+    ]
+    node.commit(*(put | {"empty": True} for put in puts)).expect(200)
+    run_json(cluster, "export", "s", tmp_path / "export")
+    publish_parts(node, "other", {"o": {}})
+    with ThreadPoolExecutor(1) as executor:
+        arguments = ("import", "t", tmp_path / "export", "--concurrency", 8)
+        result = executor.submit(cluster.run_deed, *arguments, exit_code=1)
+        wait_until(lambda: node.list_names("t"), "the first part")
+        if change == "schema":
+            set_schema(node, "t", "new")
+        else:
+            exchange = {"type": "exchange_namespaces", "namespace": "t", "to_namespace": "other"}
+            node.commit(exchange).expect(200)
+        names = node.list_names("t")
+        expected_text = b"other attributes" if change == "schema" else b"during the import"
+        assert expected_text in result.result(TIMEOUT_S).stderr
+    assert node.list_names("t") == names
+
+
+def test_import_creates_a_deleted_table_again(cluster, namespace, tmp_path):
+    source = create_source(tmp_path / "source", "p")
+    publish_parts(cluster.nodes[0], namespace, {"old": {"f": b"1"}})
+    run_json(cluster, "export", namespace, tmp_path / "export")
+    cluster.run_deed("delete-namespace", namespace)
+    assert b"--restart" in cluster.run_deed("import", namespace, source, exit_code=1).stderr
+    for directory, name in ((source, "p"), (tmp_path / "export", "old")):
+        run_json(cluster, "import", namespace, directory, "--restart")
+        assert cluster.nodes[0].list_names(namespace) == [name]
+        cluster.run_deed("delete-namespace", namespace)
 
 
 def test_further_source_is_imported_once_after_a_drop(cluster, namespace, tmp_path):

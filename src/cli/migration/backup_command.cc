@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <filesystem>
 #include <memory>
+#include <thread>
 #include <utility>
 
 #include "backup/backup.h"
@@ -81,6 +82,8 @@ Result<std::unique_ptr<Node>> OpenDestination(NodeOptions options, Node& source,
                                               backup.source_location, backup.adopts));
       options.upgrades_pool = true;
       node = Node::Open(options);
+    } else if (IsTransient(claim.code())) {
+      node = claim.status();
     }
   }
   if (!node.ok()) {
@@ -127,16 +130,10 @@ Task<Status> FollowSource(const CommonOptions& options, const BackupArguments& a
   });
 }
 
-Result<ExitCode> RunBackup(const CommonOptions& options, const BackupArguments& arguments) {
-  DEED_RETURN_IF_ERROR(ValidateBackupArguments(arguments));
+// Opens both pools, and returns the report of the run.
+Result<Json> TryBackup(const CommonOptions& options, const BackupArguments& arguments,
+                       BackupMetrics& metrics, CopyDisplay& display) {
   BackupOptions backup = arguments.options;
-  CopyDisplay display("backing up");
-  BackupMetrics metrics;
-  std::unique_ptr<HttpServer> metrics_server;
-  if (!arguments.metrics_address.empty()) {
-    DEED_ASSIGN_OR_RETURN(metrics_server, metrics.StartServer(arguments.metrics_address));
-    display.PrintMessage("the metrics are at " + metrics_server->GetUrl() + "/metrics");
-  }
   DEED_ASSIGN_OR_RETURN(const NodeOptions source_options,
                         GetPipelineNodeOptions(options, backup.pipeline));
   DEED_ASSIGN_OR_RETURN(backup.source_location, GetSourceLocation(options, source_options));
@@ -162,9 +159,28 @@ Result<ExitCode> RunBackup(const CommonOptions& options, const BackupArguments& 
     co_return co_await (arguments.is_shared ? worker.CompleteRun()
                                             : WriteBackup(source, destination, backup));
   };
-  DEED_ASSIGN_OR_RETURN(const Json report, loop->loop().RunBlocking(write_backup));
+  return loop->loop().RunBlocking(write_backup);
+}
+
+Result<ExitCode> RunBackup(const CommonOptions& options, const BackupArguments& arguments) {
+  DEED_RETURN_IF_ERROR(ValidateBackupArguments(arguments));
+  CopyDisplay display("backing up");
+  BackupMetrics metrics;
+  std::unique_ptr<HttpServer> metrics_server;
+  if (!arguments.metrics_address.empty()) {
+    DEED_ASSIGN_OR_RETURN(metrics_server, metrics.StartServer(arguments.metrics_address));
+    display.PrintMessage("the metrics are at " + metrics_server->GetUrl() + "/metrics");
+  }
+  Result<Json> report = TryBackup(options, arguments, metrics, display);
+  while (arguments.follows && IsTransient(report.code())) {  // The worker has not started.
+    metrics.RecordRun(report);
+    display.PrintMessage("the start has failed, and is repeated: " + report.status().message());
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    report = TryBackup(options, arguments, metrics, display);
+  }
+  DEED_RETURN_IF_ERROR(report.status());
   display.Erase();
-  PrintResult(options, report, FormatFields(report));
+  PrintResult(options, *report, FormatFields(*report));
   return ExitCode::kSuccess;
 }
 
