@@ -11,16 +11,14 @@
 #include "duckdb/planner/operator/logical_simple.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "extensions/duckdb/pool_catalog.h"
-#include "extensions/duckdb/sql_transaction.h"
 
 namespace duckdb::deedstore {
 namespace {
 
-bool WritesPool(MetaTransaction& databases) {
-  return std::ranges::any_of(databases.OpenedTransactions(), [&](AttachedDatabase& database) {
-    return !database.IsSystem() && database.GetCatalog().GetCatalogType() == kCatalogType &&
-           (databases.ModifiedDatabase().get() == &database ||
-            databases.GetTransaction(database).Cast<SqlTransaction>().HasUnfinishedAppenderFlush());
+// A write that fails before its execution does not mark its database as modified.
+bool UsesPool(MetaTransaction& databases) {
+  return std::ranges::any_of(databases.OpenedTransactions(), [](AttachedDatabase& database) {
+    return !database.IsSystem() && database.GetCatalog().GetCatalogType() == kCatalogType;
   });
 }
 
@@ -31,7 +29,7 @@ class CommitOperator : public PhysicalTransaction {
   SourceResultType GetData(ExecutionContext& context, DataChunk& chunk,
                            OperatorSourceInput& input) const override {
     TransactionContext& transaction = context.client.transaction;
-    if (transaction.IsAutoCommit() || !WritesPool(transaction.ActiveTransaction())) {
+    if (transaction.IsAutoCommit() || !UsesPool(transaction.ActiveTransaction())) {
       return PhysicalTransaction::GetData(context, chunk, input);
     }
     // DuckDB now ends the transaction after the pipeline: with a commit only if that has succeeded.

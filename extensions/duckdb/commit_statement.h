@@ -1,4 +1,4 @@
-// Makes the result of COMMIT state the outcome of a transaction that has written a pool.
+// Makes the result of COMMIT state the outcome of a transaction that has used a pool.
 #pragma once
 
 #include "duckdb/optimizer/optimizer_extension.hpp"

@@ -317,8 +317,7 @@ void SqlTransaction::FinishAppenderFlush() {
 }
 
 void SqlTransaction::Rollback() {
-  const bool has_writes = !IsReadOnly() || HasUnfinishedAppenderFlush();
-  if (has_writes && IsRunningCommit(client_, *this)) {
+  if (IsRunningCommit(client_, *this)) {
     ThrowFailedTransaction();
   }
 }

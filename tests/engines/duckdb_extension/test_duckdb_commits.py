@@ -49,6 +49,15 @@ def test_commit_of_a_failed_transaction_fails(process, pragma):
     assert process.run_sql("FROM t") == []
 
 
+@pytest.mark.parametrize("pragma", ["enable_optimizer", "disable_optimizer"])
+def test_commit_fails_after_an_error_before_the_first_write(process, pragma):
+    with pytest.raises(SqlError, match="Conversion"):
+        process.run_sql(f"PRAGMA {pragma}; BEGIN; INSERT INTO t VALUES ('text')")
+    with pytest.raises(SqlError, match="Nothing was committed"):
+        process.run_sql("COMMIT")
+    assert process.run_sql("BEGIN; FROM t; COMMIT; FROM t") == []
+
+
 def test_interrupted_commit_reports_its_outcome(store, process):
     committed_ids = run_scenario(store, "interrupt_commits")
     assert process.run_sql("FROM t ORDER BY id") == [[row_id] for row_id in committed_ids]
