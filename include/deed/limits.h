@@ -40,7 +40,7 @@ inline constexpr uint64_t kMaxViewLeaseMs = 86'400'000;
 // limit.
 inline constexpr size_t kMaxReadBytes = size_t{256} << 20;
 
-// A PartWriter does not block while its part is at most this large.
+// A PartWriter does not block while its part is at most this large, unless it has used OpenFile.
 inline constexpr size_t kNonBlockingPartBytes = size_t{4} << 20;
 
 }  // namespace deed

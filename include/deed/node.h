@@ -59,7 +59,7 @@ struct StoreLimit {
 // What limits the rate of a node's requests, if anything does.
 struct AdmissionStatus {
   // Empty without a limit. "cpu": the node's thread. "log": the unproven bytes of its log.
-  // "leader": the credits from another node. "network": the path to that node.
+  // "leader": the credits from another node.
   std::string reason = {};
   uint64_t requests_per_second =
       0;                        // The limit: what the node executes or forwards. 0 without one.

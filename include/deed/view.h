@@ -39,7 +39,7 @@ struct View {
   // The leader's wall clock; informational.
   uint64_t renewal_time_ms = 0;
   uint64_t opening_time_ms = 0;
-  // Those of the namespace at `revision`. Only Node::OpenView sets them.
+  // Those of the namespace at `revision`. Opening or renewing a view sets them.
   std::optional<VersionedProperties> properties = {};
 };
 
