@@ -8,8 +8,6 @@
 namespace deed {
 namespace {
 
-constexpr uint64_t kUnknownStateDigest = 1;
-
 pb::Properties::FormerName CreateFormerName(const pb::Properties& properties,
                                             const std::string& namespace_name, uint64_t max_index) {
   pb::Properties::FormerName name;

@@ -15,6 +15,8 @@ namespace deed {
 class NamespaceState;
 
 inline constexpr int kMaxFormerNameCount = 8;
+// Differs from the digest of every state.
+inline constexpr uint64_t kUnknownStateDigest = 1;
 // The `restored_state_digest` of the fence of an import, which tells its own parts from those of
 // other copies by it (S104).
 inline constexpr uint64_t kImportStateDigest = 2;

@@ -6,6 +6,7 @@
 
 #include "attempt/replacement.h"
 #include "base/names.h"
+#include "catalog/restore_history.h"
 #include "catalog/shard_control.h"
 #include "catalog/view_parts.h"
 #include "format/keys.h"
@@ -107,6 +108,9 @@ Status InvalidateHistory(PoolAccess& pool, LogId log, ShardReplica& replica) {
   piece.mutable_change_index()->set_min_index(index);
   piece.mutable_timeline()->add_indexes(index);
   piece.mutable_timeline()->add_times_ms(pool.runtime.GetWallTimeMs());
+
+  // S175: the lost records may have restored any state.
+  RecordRestore(index, kUnknownStateDigest, *piece.mutable_timeline()->mutable_restores());
 
   // S65: a view serves its revision without the history.
   VisitViews(state.part_table(), [&](const PartPointer& part, const pb::View& view) {
