@@ -1,7 +1,9 @@
 #include "migration/import.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "migration/part_importer.h"
@@ -16,6 +18,11 @@ constexpr uint64_t kMaxFailedPartCount = 1000;
 // More large parts at once would only wait for the node's buffers.
 constexpr uint64_t kMinLargePartMemoryBytes = uint64_t{32} << 20;
 
+// Such a part tells an engine that its table is complete (docs/duckdb.md).
+bool IsIdentityPart(const PlainPart& part) {
+  return part.name.starts_with("table/") && part.files.empty();
+}
+
 class ImportRun {
  public:
   ImportRun(const NodeClient& node, Source& source, ImportOptions options)
@@ -28,6 +35,7 @@ class ImportRun {
                                   options_.checks_md5, std::bind_front(&ImportRun::AddPart, this),
                                   std::bind_front(&PartImporter::PlanProperties, &importer_)));
     DEED_CO_RETURN_IF_ERROR(co_await pipeline_.Finish());
+    DEED_CO_RETURN_IF_ERROR(co_await ImportIdentityParts());
     if (!has_source_parts_) {
       DEED_CO_RETURN_IF_ERROR(co_await importer_.CommitProperties());
     }
@@ -37,13 +45,73 @@ class ImportRun {
  private:
   Task<Status> AddPart(PlainPart part, Status error) {
     has_source_parts_ = true;
+    if (error.ok() && IsIdentityPart(part)) {
+      identity_parts_.push_back(std::move(part));
+      co_return Status();
+    }
+    co_return co_await AddJob(std::move(part),
+                              error.ok() ? error : error.WithDetail(SourceFailure{}));
+  }
+
+  Task<Status> ImportIdentityParts() {
+    if (identity_parts_.empty()) {
+      co_return Status();
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_complete, co_await AreOtherPartsImported());
+    for (PlainPart& part : identity_parts_) {
+      Status error;
+      if (!is_complete) {
+        DEED_CO_ASSIGN_OR_RETURN(const auto stored,
+                                 co_await node_.FindPart(options_.namespace_name, part.name));
+        error = stored
+                    ? Status()
+                    : Status(StatusCode::kPreconditionFailed,
+                             "it makes the table readable, which may still lack other parts; "
+                             "once all shares have imported those, repeat this run, or import it "
+                             "with --prefix table/");
+      }
+      DEED_CO_RETURN_IF_ERROR(co_await AddJob(std::move(part), std::move(error)));
+    }
+    co_return co_await pipeline_.Finish();
+  }
+
+  // With a prefix, the operator chooses the order.
+  Task<Result<bool>> AreOtherPartsImported() {
+    const bool has_no_failure = pipeline_.report().failed_part_count == 0;
+    if (!has_no_failure || options_.selection.share.count == 1 ||
+        !options_.selection.prefix.empty()) {
+      co_return has_no_failure;
+    }
+    std::set<std::string> names;
+    DEED_CO_RETURN_IF_ERROR(
+        co_await node_.VisitParts(options_.namespace_name, {}, [&](PartInfo info) {
+          names.insert(std::move(info.name));
+          return Status();
+        }));
+    bool has_all_names = true;
+    const auto check_part = [&](PlainPart part, Status /*error*/) -> Task<Status> {
+      has_all_names = has_all_names && (IsIdentityPart(part) || names.contains(part.name));
+      co_return Status();
+    };
+    const Status status = co_await VisitSourceParts(node_.runtime(), source_, options_.part_depth,
+                                                    Selection(), options_.checks_md5, check_part);
+    if (status.code() ==
+        StatusCode::kInvalidArgument) {  // The index of a share is on another disk.
+      co_return false;
+    }
+    DEED_CO_RETURN_IF_ERROR(status);
+    co_return has_all_names;
+  }
+
+  // The job fails with `error`, unless that is ok.
+  Task<Status> AddJob(PlainPart part, Status error) {
     std::string name = part.name;
     const uint64_t memory_bytes = std::max(GetSourceBufferBytes(source_, part.GetSize()),
                                            std::min(part.GetSize(), kMinLargePartMemoryBytes));
     auto import_part = [this, part = std::move(part),
                         error = std::move(error)]() -> Task<Result<PartResult>> {
       if (!error.ok()) {
-        co_return error.WithDetail(SourceFailure{});
+        co_return error;
       }
       co_return co_await importer_.ImportPart(part);
     };
@@ -81,6 +149,7 @@ class ImportRun {
   Source& source_;
   const ImportOptions options_;
   bool has_source_parts_ = false;
+  std::vector<PlainPart> identity_parts_;  // They follow all others.
   PartPipeline pipeline_{node_.runtime(),
                          options_.pipeline,
                          node_.timeout(),

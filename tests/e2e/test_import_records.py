@@ -1,5 +1,6 @@
 """An import binds a part only in the table, and under the schema, that it has checked."""
 
+import hashlib
 import json
 import mmap
 import os
@@ -176,6 +177,35 @@ def test_import_without_properties_notices_a_change(start_cluster, tmp_path, cha
         expected_text = b"other attributes" if change == "schema" else b"during the import"
         assert expected_text in result.result(TIMEOUT_S).stderr
     assert node.list_names("t") == names
+
+
+def export_table_with_identity(cluster, namespace, directory):
+    node = cluster.nodes[0]
+    publish_parts(node, namespace, {f"data/{index}": {"f": b"1"} for index in range(20)})
+    node.commit({"type": "put", "namespace": namespace, "name": "table/1", "empty": True}).expect(
+        200
+    )
+    run_json(cluster, "export", namespace, directory)
+    return ("import", f"{namespace}.copy", directory)
+
+
+def test_identity_part_follows_all_others(cluster, namespace, tmp_path):
+    arguments = export_table_with_identity(cluster, namespace, tmp_path / "export")
+    path = tmp_path / "export/data/7/f"
+    path.write_bytes(b"2")
+    assert b"--prefix table/" in cluster.run_deed(*arguments, exit_code=1).stderr
+    assert "table/1" not in cluster.nodes[0].list_names(f"{namespace}.copy")
+    path.write_bytes(b"1")
+    assert run_json(cluster, *arguments)["copied_parts"] == 2
+
+
+def test_identity_part_follows_all_shares(cluster, namespace, tmp_path):
+    arguments = export_table_with_identity(cluster, namespace, tmp_path / "export")
+    number = int.from_bytes(hashlib.sha256(b"table/1").digest()[:8], "big") % 2 + 1
+    cluster.run_deed(*arguments, "--share", f"{number}/2", exit_code=1)
+    run_json(cluster, *arguments, "--share", f"{3 - number}/2")
+    assert "table/1" not in cluster.nodes[0].list_names(f"{namespace}.copy")
+    assert run_json(cluster, *arguments, "--share", f"{number}/2")["copied_parts"] == 1
 
 
 def test_import_creates_a_deleted_table_again(cluster, namespace, tmp_path):
