@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "catalog/token_codec.h"
+#include "feed/event_builder.h"
 #include "feed/event_merger.h"
 #include "format/shard_name.h"
 #include "runtime/combinators.h"
@@ -46,7 +47,11 @@ Result<std::vector<ChangeEntry>> DecodeLogEntries(const std::vector<pb::FeedEven
       continue;
     }
     DEED_ASSIGN_OR_RETURN(ChangeEntry entry, DecodeEvent(event, includes_attributes));
-    entry.are_parts_omitted = event.is_omitted();
+    entry.are_parts_omitted = IsEventIncomplete(event, includes_attributes);
+    if (entry.are_parts_omitted) {
+      entry.added.clear();
+      entry.removed.clear();
+    }
     if (event.has_dropped_prefix()) {
       entry.dropped_prefix = event.dropped_prefix();
     }

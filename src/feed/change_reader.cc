@@ -7,6 +7,7 @@
 
 #include "base/names.h"
 #include "catalog/token_codec.h"
+#include "feed/event_builder.h"
 #include "feed/event_merger.h"
 #include "format/shard_name.h"
 #include "runtime/combinators.h"
@@ -252,7 +253,9 @@ class ChangeReader::Call {
     }
     std::vector<EventList> prefixes = TakeWholeTransactions(queues_);
     for (size_t index = 0; index < prefixes.size(); ++index) {
-      if (std::ranges::any_of(prefixes[index], &pb::FeedEvent::is_omitted)) {
+      if (std::ranges::any_of(prefixes[index], [this](const EventPointer& event) {
+            return IsEventIncomplete(*event, includes_attributes_);
+          })) {
         runtime_.Count<"feed.omitted_events">();
         co_return MakeFeedExpiredError(streams_[index]->id(),
                                        "precedes a transaction that is too large for the feed");

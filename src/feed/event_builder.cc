@@ -6,6 +6,23 @@
 #include "format/wire.h"
 
 namespace deed {
+namespace {
+
+void RemoveAttributes(pb::FeedEvent& event) {
+  pb::FeedParts parts;
+  event.set_is_omitted(!parts.ParseFromString(event.parts()) || event.is_omitted());
+  for (pb::Part& part : *parts.mutable_added()) {
+    event.set_omits_attributes(event.omits_attributes() || !part.attributes().empty());
+    part.clear_attributes();
+  }
+  event.set_parts(parts.SerializeAsString());
+}
+
+}  // namespace
+
+bool IsEventIncomplete(const pb::FeedEvent& event, bool includes_attributes) {
+  return event.is_omitted() || (includes_attributes && event.omits_attributes());
+}
 
 void AppendRemovedPart(const SerializedPart& part, pb::FeedEvent& event) {
   std::string& bytes = *event.mutable_parts();
@@ -16,6 +33,9 @@ void AppendRemovedPart(const SerializedPart& part, pb::FeedEvent& event) {
 }
 
 void LimitEventSize(size_t max_bytes, pb::FeedEvent& event) {
+  if (!event.is_omitted() && event.parts().size() > max_bytes) {
+    RemoveAttributes(event);
+  }
   if (event.is_omitted() || event.parts().size() > max_bytes) {
     event.set_is_omitted(true);
     std::string().swap(*event.mutable_parts());
@@ -55,7 +75,12 @@ void EventBuilder::AddEvent(pb::FeedEvent event) {
   if (events_.empty() || events_.back().position().index() != event.position().index()) {
     events_.push_back(std::move(event));
   } else {
+    if (events_.back().omits_attributes()) {
+      RemoveAttributes(event);
+    }
     *events_.back().mutable_parts() += event.parts();
+    events_.back().set_omits_attributes(events_.back().omits_attributes() ||
+                                        event.omits_attributes());
     events_.back().set_is_omitted(events_.back().is_omitted() || event.is_omitted());
   }
   LimitEventSize(max_event_bytes_, events_.back());

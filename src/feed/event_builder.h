@@ -29,7 +29,11 @@ class EventBuilder {
 // Adds the name and the version of `part` to the removed parts of `event`.
 void AppendRemovedPart(const SerializedPart& part, pb::FeedEvent& event);
 
-// Omits the parts of `event` if they exceed `max_bytes`, or if it has omitted others.
+// Returns true if `event` lacks its parts, or attributes that the caller needs.
+bool IsEventIncomplete(const pb::FeedEvent& event, bool includes_attributes);
+
+// Omits the attributes of `event` if its parts exceed `max_bytes`. Omits the parts if they still
+// do, or if it has omitted others.
 void LimitEventSize(size_t max_bytes, pb::FeedEvent& event);
 
 }  // namespace deed

@@ -9,6 +9,7 @@
 #include "base/names.h"
 #include "catalog/listing.h"
 #include "deed/limits.h"
+#include "feed/event_builder.h"
 #include "format/envelope.h"
 #include "routing/reads/part_decoder.h"
 
@@ -59,7 +60,7 @@ class FollowerReplica::Cursor {
 };
 
 Result<size_t> FollowerReplica::ApplyEvent(const pb::FeedEvent& event, TimePoint now) {
-  if (event.is_omitted() || event.has_move_target()) {
+  if (IsEventIncomplete(event, /*includes_attributes=*/true) || event.has_move_target()) {
     return MakeError(StatusCode::kExpired, "the event does not list its parts");
   }
   pb::FeedParts parts;

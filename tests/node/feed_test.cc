@@ -77,6 +77,31 @@ struct FeedTest : testing::Test {
   std::vector<sim::SimNode*> nodes;
 };
 
+TEST_F(FeedTest, AttributesBeyondTheLimitExpireOnlyTheCallsThatAskForThem) {
+  cluster.default_config().tuning.feed.max_event_bytes = 20'000;
+  StartNodes(2);
+  const std::string revision = ListPage(*nodes[0])->revision;
+  FollowOnAllNodes();
+  std::vector<Mutation> mutations;
+  for (int index = 0; index < 20; ++index) {
+    Put put = CreatePut(*nodes[0], "t", fmt::format("part{}", index));
+    put.attributes = {{"statistics", std::string(2000, 'x')}};
+    mutations.emplace_back(std::move(put));
+  }
+  ASSERT_THAT(Commit(*nodes[0], {std::move(mutations)}), IsCommitted());
+  ExpectCurrentTables();
+  const auto read = [&](bool includes_attributes, bool reads_log) {
+    return nodes[1]->Run(nodes[1]->core().ReadChanges({.namespace_name = "t",
+                                                       .after = reads_log ? "" : revision,
+                                                       .include_attributes = includes_attributes,
+                                                       .reads_log = reads_log}));
+  };
+  EXPECT_EQ(read(true, false).code(), StatusCode::kExpired);
+  EXPECT_EQ(read(false, false)->changes.back().added.size(), 20);
+  EXPECT_TRUE(read(true, true)->changes.back().are_parts_omitted);
+  EXPECT_EQ(read(false, true)->changes.back().added.size(), 20);
+}
+
 TEST_F(FeedTest, RelaysServeMostNodesWithoutReadingTheStore) {
   cluster.default_config().tuning.feed.fanout = 2;
   StartNodes(8);
