@@ -1,6 +1,7 @@
 // scan.
 #include <algorithm>
 #include <memory>
+#include <span>
 #include <utility>
 
 #include "base/errors.h"
@@ -55,19 +56,30 @@ class Scanner {
   }
 
   Status Flush() {
-    if (batch_.parts.empty()) {
-      return {};
-    }
-    DEED_ASSIGN_OR_RETURN(const Cord bytes, client_.ReadBatch(arguments_.namespace_name, batch_));
-    for (const absl::string_view chunk : bytes.Chunks()) {
-      DEED_RETURN_IF_ERROR(WriteOutput(ToStdView(chunk)));
-    }
-    batch_.parts.clear();
     batch_bytes_ = 0;
-    return {};
+    const std::vector<BatchRead::Entry> parts = std::exchange(batch_.parts, {});
+    return parts.empty() ? Status() : WriteParts(parts);
   }
 
  private:
+  // Divides a batch that is too large for the node's memory limit.
+  Status WriteParts(std::span<const BatchRead::Entry> parts) {
+    const Result<Cord> bytes = client_.ReadBatch(
+        arguments_.namespace_name, {{parts.begin(), parts.end()}, batch_.default_ranges});
+    if (bytes.code() == StatusCode::kTooLarge) {
+      if (parts.size() == 1) {
+        return StreamPart({arguments_.namespace_name, parts[0].name, parts[0].version, timeout_});
+      }
+      DEED_RETURN_IF_ERROR(WriteParts(parts.first(parts.size() / 2)));
+      return WriteParts(parts.subspan(parts.size() / 2));
+    }
+    DEED_RETURN_IF_ERROR(bytes.status());
+    for (const absl::string_view chunk : bytes->Chunks()) {
+      DEED_RETURN_IF_ERROR(WriteOutput(ToStdView(chunk)));
+    }
+    return {};
+  }
+
   Status StreamPart(const PartRequest& part) {
     for (const FileRange& range : batch_.default_ranges) {
       DEED_RETURN_IF_ERROR(client_.ReadFile(part, range, WriteOutput));

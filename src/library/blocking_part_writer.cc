@@ -120,8 +120,11 @@ class BlockingPartWriter final : public PartWriter {
     }
     OpenFileId id{};
     DEED_RETURN_IF_ERROR(wide_writer_->RunStep([&](WidePartWriter& writer) -> Result<bool> {
-      DEED_ASSIGN_OR_RETURN(id, writer.OpenFile(path));
-      return true;
+      DEED_ASSIGN_OR_RETURN(const bool is_prepared, writer.TryPrepareFile(path));
+      if (is_prepared) {
+        DEED_ASSIGN_OR_RETURN(id, writer.OpenFile(path));
+      }
+      return is_prepared;
     }));
     return {std::make_unique<BlockingFileWriter>(wide_writer_, id)};
   }

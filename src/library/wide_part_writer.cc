@@ -9,6 +9,11 @@ namespace deed {
 WidePartWriter::WidePartWriter(AsyncPartWriter writer)
     : writer_(std::move(writer)), buffers_(std::make_unique<FileBuffers>(writer_.account())) {}
 
+Result<bool> WidePartWriter::TryPrepareFile(std::string_view path) {
+  DEED_RETURN_IF_ERROR(RecordError(writer_.CheckState()));
+  return writer_.TryReserveFileEntry(path);
+}
+
 Result<OpenFileId> WidePartWriter::OpenFile(std::string_view path) {
   DEED_ASSIGN_OR_RETURN(const OpenFileId id, writer_.OpenFile(path));
   writer_.ReleaseSpareMemory();
@@ -63,6 +68,7 @@ Result<bool> WidePartWriter::TryFinish(Upload& upload) {
 Status WidePartWriter::RemoveFile(OpenFileId id) {
   DEED_RETURN_IF_ERROR(RecordError(writer_.CheckState()));
   if (open_ids_.erase(id) > 0) {
+    is_flushing_chunk_ = false;
     buffers_->RemovePrefix(id, buffers_->GetSize(id));
     DEED_RETURN_IF_ERROR(RecordError(writer_.CloseFile(id)));
   }

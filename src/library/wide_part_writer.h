@@ -14,11 +14,13 @@ namespace deed {
 //
 // One thread uses it at a time, which must not be a node's, since the methods may block on a
 // temporary file. A method whose name starts with Try returns false if the caller must await
-// `writer().WaitForMemory` and then repeat the call, before any other.
+// `writer().WaitForMemory` and then repeat the call, or remove its file, before any other.
 class WidePartWriter {
  public:
   explicit WidePartWriter(AsyncPartWriter writer);
 
+  // Precedes OpenFile, which then has the memory that it needs.
+  Result<bool> TryPrepareFile(std::string_view path);
   // An invalid or used path fails only this call. After any other error, all calls return it.
   Result<OpenFileId> OpenFile(std::string_view path);
   // Removes what it has appended from `bytes`.

@@ -48,6 +48,8 @@ class HttpExchange {
   // Returns the next `max_bytes` of the body, or fewer at its end. The first call answers
   // "Expect: 100-continue". Fails if the connection ends before the body does.
   virtual Task<Result<Cord>> ReadBodyPiece(size_t max_bytes) = 0;
+  // The same without a wait for the client, so it may return fewer bytes, or none, before the end.
+  virtual Task<Result<Cord>> ReadAvailableBody(size_t /*max_bytes*/) { return ReadBodyPiece(0); }
 
   // Returns the rest of the body. Fails with kTooLarge above `max_bytes`.
   Task<Result<Cord>> ReadBody(size_t max_bytes);

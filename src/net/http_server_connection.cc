@@ -79,6 +79,13 @@ class ServerExchange final : public HttpExchange {
   std::optional<uint64_t> GetContentLength() const override { return reader_.GetContentLength(); }
 
   Task<Result<Cord>> ReadBodyPiece(size_t max_bytes) override {
+    return RunBodyRead(reader_.ReadBodyPiece(max_bytes));
+  }
+  Task<Result<Cord>> ReadAvailableBody(size_t max_bytes) override {
+    return RunBodyRead(reader_.ReadAvailableBody(max_bytes));
+  }
+
+  Task<Result<Cord>> RunBodyRead(Task<Result<Cord>> read) {
     if (is_input_discarded_) {
       co_return MakeError(StatusCode::kUnavailable, "WaitForDisconnect discarded the body");
     }
@@ -86,7 +93,7 @@ class ServerExchange final : public HttpExchange {
       DEED_CO_RETURN_IF_ERROR(co_await Write(Cord("HTTP/1.1 100 Continue\r\n\r\n")));
     }
     const TimePoint start_time = loop_.GetTime();
-    Result<Cord> piece = co_await reader_.ReadBodyPiece(max_bytes);
+    Result<Cord> piece = co_await read;
     trace().AddCallerStage("request.body", loop_.GetTime() - start_time);
     trace().transferred_bytes += piece.ok() ? piece->size() : 0;
     if (!piece.ok() && piece.code() != StatusCode::kUnavailable) {

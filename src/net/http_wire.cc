@@ -21,6 +21,10 @@ Status ConvertParserError(const boost::beast::error_code& error) {
                : Status();
 }
 
+Status MakeLostPositionError() {
+  return MakeError(StatusCode::kUnavailable, "an earlier read of the body did not complete");
+}
+
 }  // namespace
 
 bool IsHttpToken(std::string_view text) {
@@ -79,7 +83,7 @@ Task<Status> HttpReader<IsRequest>::ReadHead(MemoryReservation* reservation) {
 template <bool IsRequest>
 Task<Result<Cord>> HttpReader<IsRequest>::ReadBodyPiece(size_t max_bytes) {
   if (std::exchange(is_position_lost_, true)) {
-    co_return MakeError(StatusCode::kUnavailable, "an earlier read of the body did not complete");
+    co_return MakeLostPositionError();
   }
   Cord piece;
   if (content_length_) {
@@ -97,6 +101,28 @@ Task<Result<Cord>> HttpReader<IsRequest>::ReadBodyPiece(size_t max_bytes) {
   }
   is_position_lost_ = false;
   co_return piece;
+}
+
+template <bool IsRequest>
+Task<Result<Cord>> HttpReader<IsRequest>::ReadAvailableBody(size_t max_bytes) {
+  if (std::exchange(is_position_lost_, true)) {
+    co_return MakeLostPositionError();
+  }
+  if (content_length_) {
+    max_bytes = std::min(max_bytes, remaining_bytes_);
+  }
+  const auto get_available_bytes = [this] {
+    return content_length_ ? stream_.GetInput().size() : decoded_body_.size();
+  };
+  for (bool has_input = true;
+       has_input && get_available_bytes() < max_bytes && (content_length_ || !this->is_done());) {
+    DEED_CO_ASSIGN_OR_RETURN(has_input, content_length_ ? Result<bool>(false) : ParseNextElement());
+    if (!has_input) {
+      DEED_CO_ASSIGN_OR_RETURN(has_input, co_await stream_.TryReadMoreInput());
+    }
+  }
+  is_position_lost_ = false;
+  co_return co_await ReadBodyPiece(std::min(max_bytes, get_available_bytes()));
 }
 
 template <bool IsRequest>

@@ -36,6 +36,8 @@ class HttpReader final : public boost::beast::http::basic_parser<IsRequest> {
   // Returns the next `max_bytes` of the body, or fewer at its end. After an error or a
   // cancellation, all further calls fail.
   Task<Result<Cord>> ReadBodyPiece(size_t max_bytes);
+  // The same for the bytes that have arrived, which may be none.
+  Task<Result<Cord>> ReadAvailableBody(size_t max_bytes);
 
   // For a response, only the headers are set.
   HttpRequestHead& GetHead() { return head_; }

@@ -118,6 +118,12 @@ Task<Status> Stream::ReadMoreInput(std::optional<TimePoint> deadline) {
   co_return Status();
 }
 
+Task<Result<bool>> Stream::TryReadMoreInput() {
+  const size_t size = GetInput().size();
+  DEED_CO_RETURN_IF_ERROR(co_await ReadMoreInput(kNoWait));
+  co_return GetInput().size() > size;
+}
+
 std::optional<Cord> Stream::TryTakeInput(size_t size) {
   if (GetInput().size() < size) {
     return std::nullopt;
@@ -177,6 +183,9 @@ Task<Status> Stream::Receive(std::shared_ptr<Receiver> receiver, size_t expected
     if (*state == Receiver::State::kNeedsInput) {
       // This is WaitUntilReady, without a coroutine for each message.
       DEED_CO_RETURN_IF_ERROR(abort_error_);
+      if (deadline == kNoWait) {
+        co_return Status();
+      }
       if (!watch_.readable().is_set) {
         const TimePoint now = loop_.GetTime();
         DEED_CO_RETURN_IF_ERROR(

@@ -59,6 +59,8 @@ class Stream {
   void ConsumeInput(size_t size);
   // Appends at least one byte to the input. A `deadline` replaces the idle timeout.
   Task<Status> ReadMoreInput(std::optional<TimePoint> deadline = std::nullopt);
+  // Like ReadMoreInput, but returns false instead of waiting for the peer.
+  Task<Result<bool>> TryReadMoreInput();
   // Consumes `size` bytes if the input has them.
   std::optional<Cord> TryTakeInput(size_t size);
   // Consumes `size` bytes. Those that are not yet in the input are read into their final memory.
@@ -99,6 +101,9 @@ class Stream {
   SSL* GetTls() const { return shared_->is_offloaded ? nullptr : channel_.tls(); }
 
  private:
+  // With this deadline, Receive succeeds instead of waiting, and leaves its receiver incomplete.
+  static constexpr TimePoint kNoWait = TimePoint::min();
+
   // Outlives the stream while a worker thread uses it.
   struct SharedState {
     Channel channel;

@@ -12,20 +12,26 @@ namespace {
 struct ClassLimits {
   uint64_t headroom_unit_count = 0;
   uint64_t max_percent = 100;
+  bool has_large_queue = false;
 };
 
 // By MemoryClass.
 constexpr auto kClassLimits = std::to_array<ClassLimits>({{0, 100},
                                                           {1, 100},
-                                                          {2, 33},
+                                                          {2, 33, true},
                                                           {2, 10},
-                                                          {2, 33},
-                                                          {2, 33},
+                                                          {2, 33, true},
+                                                          {2, 15, true},
+                                                          {2, 33, true},
+                                                          {2, 33, true},
                                                           {3, 45},
-                                                          {3, 33},
+                                                          {3, 33, true},
                                                           {3, 33},
                                                           {4, kOpenFilesPercent},
                                                           {4, 100}});
+
+// A reservation above this share of its class is large. The ordinary ones keep as much beside it.
+constexpr uint64_t kOrdinaryShareDivisor = 4;
 
 // Every other byte that large parts may use raises their rate on a store with latency.
 constexpr uint64_t kMaxHeadroomUnitBytes = uint64_t{16} << 20;
@@ -51,7 +57,20 @@ MemoryBudget::MemoryBudget(uint64_t limit_bytes, std::shared_ptr<RuntimeHandle> 
     ClassState& state = classes_.at(index);
     state.max_total_bytes = limit_bytes - limits.headroom_unit_count * headroom_unit_bytes;
     state.max_class_bytes = std::min(state.max_total_bytes, limit_bytes * limits.max_percent / 100);
+    if (limits.has_large_queue) {
+      state.max_ordinary_bytes = state.max_class_bytes / kOrdinaryShareDivisor;
+    }
   }
+}
+
+void MemoryBudget::ClassState::AddShare(uint64_t size) {
+  reserved_bytes += size;
+  large_bytes += IsLarge(size) ? size : 0;
+}
+
+void MemoryBudget::ClassState::RemoveShare(uint64_t size) {
+  reserved_bytes -= size;
+  large_bytes -= IsLarge(size) ? size : 0;
 }
 
 uint64_t MemoryBudget::GetReservedBytes() const {
@@ -62,6 +81,11 @@ uint64_t MemoryBudget::GetReservedBytes() const {
 uint64_t MemoryBudget::GetMaxReservationBytes(MemoryClass memory_class) const {
   const uint64_t class_bytes = classes_.at(std::to_underlying(memory_class)).max_class_bytes;
   return class_bytes + std::min(max_overdraft_bytes_, UINT64_MAX - class_bytes);
+}
+
+uint64_t MemoryBudget::GetFailedTryCount(MemoryClass memory_class) const {
+  const std::scoped_lock lock(mutex_);
+  return classes_.at(std::to_underlying(memory_class)).failed_try_count;
 }
 
 Task<> MemoryBudget::WaitForShortage() {
@@ -83,15 +107,18 @@ bool MemoryBudget::TryReplace(Share old_share, Share new_share, const Condition*
   std::unique_lock lock(mutex_);
   ClassState& old_state = GetState(old_share.memory_class);
   ClassState& new_state = GetState(new_share.memory_class);
-  if (!new_state.waiters.empty() && &new_state.waiters.front() != waiter) {
+  if (const std::list<Condition>& queue = new_state.GetQueue(new_share.size);
+      !queue.empty() && &queue.front() != waiter) {
+    ++new_state.failed_try_count;
     return false;
   }
-  old_state.reserved_bytes -= old_share.size;
+  old_state.RemoveShare(old_share.size);
   if (!HasSpace(new_state, new_share.size)) {
-    old_state.reserved_bytes += old_share.size;
+    old_state.AddShare(old_share.size);
+    ++new_state.failed_try_count;
     return false;
   }
-  new_state.reserved_bytes += new_share.size;
+  new_state.AddShare(new_share.size);
   if (old_share.size > 0 || IsLoanExcessive()) {
     NotifyFirstWaiters(std::move(lock));
   }
@@ -103,14 +130,26 @@ void MemoryBudget::Replace(Share old_share, Share new_share) {
     return;
   }
   std::unique_lock lock(mutex_);
-  GetState(old_share.memory_class).reserved_bytes -= old_share.size;
-  GetState(new_share.memory_class).reserved_bytes += new_share.size;
+  GetState(old_share.memory_class).RemoveShare(old_share.size);
+  GetState(new_share.memory_class).AddShare(new_share.size);
+  NotifyFirstWaiters(std::move(lock));
+}
+
+void MemoryBudget::Divide(Share share, uint64_t size) {
+  ClassState& state = GetState(share.memory_class);
+  if (!state.IsLarge(share.size) || handle_->IsInherited()) {
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  state.RemoveShare(share.size);
+  state.AddShare(size);
+  state.AddShare(share.size - size);
   NotifyFirstWaiters(std::move(lock));
 }
 
 Task<bool> MemoryBudget::WaitAndReplace(Share old_share, Share new_share, Runtime& runtime,
                                         TimePoint deadline) {
-  std::list<Condition>& waiters = GetState(new_share.memory_class).waiters;
+  std::list<Condition>& waiters = GetState(new_share.memory_class).GetQueue(new_share.size);
   std::unique_lock lock(mutex_);
   const auto waiter = waiters.emplace(waiters.end());
   ++waiter_count_;
@@ -159,10 +198,21 @@ bool MemoryBudget::HasSpace(const ClassState& state, uint64_t size) const {
       total_bytes <= state.max_total_bytes) {
     return true;
   }
-  const uint64_t overdraft_bytes =
-      SumReservedBytes() + size - total_bytes + (size - state.max_class_bytes);
-  return state.reserved_bytes == 0 &&
-         (size <= state.max_class_bytes || overdraft_bytes <= max_overdraft_bytes_);
+  if (state.reserved_bytes == 0 && size <= state.max_class_bytes) {
+    return true;
+  }
+  const uint64_t ordinary_bytes = state.reserved_bytes - state.large_bytes;
+  const bool may_exceed_limits =
+      state.IsLarge(size)
+          ? state.large_bytes == 0
+          : state.reserved_bytes == 0 ||
+                (state.large_bytes > 0 && ordinary_bytes + size <= state.max_ordinary_bytes);
+  uint64_t overdraft_bytes = 0;
+  for (const ClassState& other : classes_) {
+    const uint64_t class_bytes = other.reserved_bytes + (&other == &state ? size : 0);
+    overdraft_bytes += class_bytes - std::min(class_bytes, other.max_class_bytes);
+  }
+  return may_exceed_limits && overdraft_bytes <= max_overdraft_bytes_;
 }
 
 void MemoryBudget::NotifyFirstWaiters(std::unique_lock<std::mutex> lock) {
@@ -177,8 +227,10 @@ void MemoryBudget::NotifyFirstWaiters(std::unique_lock<std::mutex> lock) {
       self->loan_recalled_.NotifyAll();
     }
     for (ClassState& state : self->classes_) {
-      if (!state.waiters.empty()) {
-        state.waiters.front().NotifyAll();
+      for (std::list<Condition>* queue : {&state.waiters, &state.large_waiters}) {
+        if (!queue->empty()) {
+          queue->front().NotifyAll();
+        }
       }
     }
   });
@@ -261,12 +313,18 @@ void MemoryReservation::SetClass(MemoryClass memory_class) {
 MemoryReservation MemoryReservation::Split(uint64_t size, std::shared_ptr<MemoryAccount> account) {
   MemoryReservation part(std::move(account));
   part.RecordShare({share_.memory_class, std::min(size, share_.size)});
+  account_->budget->Divide(share_, part.size());
   RecordShare({share_.memory_class, share_.size - part.size()});
   return part;
 }
 
+// A batch read waits for more memory while it holds these two classes, so they must not fill
+// kSmall.
 MemoryReservation::Share MemoryReservation::ClassifyShare(MemoryClass memory_class, uint64_t size) {
-  return {size <= kMaxSmallReservationBytes ? MemoryClass::kSmall : memory_class, size};
+  const bool is_small = size <= kMaxSmallReservationBytes &&
+                        memory_class != MemoryClass::kBatchRequest &&
+                        memory_class != MemoryClass::kBatchParts;
+  return {is_small ? MemoryClass::kSmall : memory_class, size};
 }
 
 void MemoryReservation::RecordShare(Share share) {

@@ -18,20 +18,26 @@ namespace deed {
 // Each class has a limit of its own, leaves some headroom to the classes before it, and serves its
 // waiters in arrival order. An empty class admits one larger reservation, within the overdraft. So
 // requests cannot deadlock, provided that none waits in a class in which it has a reservation, and
-// that all acquire their classes in the order kManifest, kUploadInput, kLargePart, kRead, kMessage,
-// kBulkReply.
+// that all acquire their classes in the order kBatchRequest, kBatchParts, kManifest, kUploadInput,
+// kLargePart, kRead, kMessage, kBulkReply.
+//
+// A client can hold a reservation for as long as its transfer lasts. So the classes of reads and
+// messages queue their large reservations separately, and neither queue waits for the other while
+// the overdraft permits that.
 enum class MemoryClass : uint8_t {
-  kSmall,        // Any reservation of up to kMaxSmallReservationBytes, whatever class it requests.
-  kMediumPart,   // A part of up to kNonBlockingPartBytes.
-  kMessage,      // A listing, or the JSON of a request or a response.
-  kReport,       // The status, the fleet or the metrics as text. Nothing waits for it.
-  kManifest,     // The files and extents of a part.
-  kRead,         // File bytes for which a caller waits.
-  kReadAhead,    // File bytes that a stream requests before its consumer does.
-  kBulkReply,    // A page of the feed, an outcome, a list of views, or a resolve of wide parts.
-  kUploadInput,  // The undecoded bytes of a streamed body.
-  kOpenFiles,    // The incomplete chunks of files that are open together. Nothing waits for it.
-  kLargePart,    // The chunks and packs of a larger part.
+  kSmall,         // Up to kMaxSmallReservationBytes of any class, except for those of batch reads.
+  kMediumPart,    // A part of up to kNonBlockingPartBytes.
+  kMessage,       // A listing, or the JSON of a request or a response.
+  kReport,        // The status, the fleet or the metrics as text. Nothing waits for it.
+  kManifest,      // The files and extents of a part.
+  kBatchRequest,  // The decoded body of a batch read.
+  kBatchParts,    // The resolves and the locations of a batch read.
+  kRead,          // File bytes for which a caller waits.
+  kReadAhead,     // File bytes that a stream requests before its consumer does.
+  kBulkReply,     // A page of the feed, an outcome, a list of views, or a resolve of wide parts.
+  kUploadInput,   // The undecoded bytes of a streamed body.
+  kOpenFiles,     // The incomplete chunks of files that are open together. Nothing waits for it.
+  kLargePart,     // The chunks and packs of a larger part.
 };
 
 // The share of the budget that kOpenFiles may use.
@@ -54,6 +60,13 @@ class MemoryBudget : public std::enable_shared_from_this<MemoryBudget> {
   // Returns the limit of the class plus the overdraft.
   uint64_t GetMaxReservationBytes(MemoryClass memory_class) const;
 
+  // Counts the tries to reserve bytes of the class that have failed, with those of its waiters.
+  uint64_t GetFailedTryCount(MemoryClass memory_class) const;
+  // Returns the bytes of the class that can stay reserved without a delay for large reservations.
+  uint64_t GetMaxOrdinaryBytes(MemoryClass memory_class) const {
+    return classes_.at(std::to_underlying(memory_class)).max_ordinary_bytes;
+  }
+
   // Returns once a request has been refused or has waited too long, since the previous call.
   Task<> WaitForShortage();
 
@@ -71,10 +84,21 @@ class MemoryBudget : public std::enable_shared_from_this<MemoryBudget> {
     uint64_t size = 0;
   };
   struct ClassState {
+    bool IsLarge(uint64_t size) const { return size > max_ordinary_bytes; }
+    std::list<Condition>& GetQueue(uint64_t size) {
+      return IsLarge(size) ? large_waiters : waiters;
+    }
+    void AddShare(uint64_t size);
+    void RemoveShare(uint64_t size);
+
     uint64_t max_class_bytes = 0;
     uint64_t max_total_bytes = 0;
+    uint64_t max_ordinary_bytes = UINT64_MAX;  // A greater reservation is large.
     uint64_t reserved_bytes = 0;
+    uint64_t large_bytes = 0;  // The part of `reserved_bytes` in large reservations.
+    uint64_t failed_try_count = 0;
     std::list<Condition> waiters;
+    std::list<Condition> large_waiters;
   };
 
   ClassState& GetState(MemoryClass memory_class) {
@@ -84,6 +108,8 @@ class MemoryBudget : public std::enable_shared_from_this<MemoryBudget> {
   // `waiter` is the caller's entry in the queue of the new class, or null.
   bool TryReplace(Share old_share, Share new_share, const Condition* waiter);
   void Replace(Share old_share, Share new_share);
+  // Divides `share` into one of `size` bytes and the rest.
+  void Divide(Share share, uint64_t size);
   Task<bool> WaitAndReplace(Share old_share, Share new_share, Runtime& runtime, TimePoint deadline);
   // These three require `mutex_`.
   uint64_t SumReservedBytes() const;

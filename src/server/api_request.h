@@ -17,6 +17,7 @@
 #include "net/http_server.h"
 #include "net/url.h"
 #include "runtime/combinators.h"
+#include "runtime/local_cache_disk.h"
 #include "runtime/offload.h"
 #include "server/access_policy.h"
 #include "server/credential_limiter.h"
@@ -36,13 +37,16 @@ struct ApiContext {
         clients(host.clients),
         monitor(host.monitor),
         rate_limiter(host.loop),
+        disk_threads(CreateDiskThreads(host.loop.CreateHandle())),
         uploads(host.loop, upload_limits,
-                std::bind_front(&NodeService::IsUploadCommitted, &service)) {}
+                std::bind_front(&NodeService::IsUploadCommitted, &service),
+                service.account()->budget) {}
 
   NodeService& service;
   ClientRegistry& clients;
   RequestMonitor& monitor;
   CredentialLimiter rate_limiter;
+  DiskOffloader disk_threads;  // For the temporary files of open uploads.
   UploadRegistry uploads;
   PolicyPointer access;
   std::optional<uint64_t> certificate_expiry_time_ms;  // Unset without TLS.

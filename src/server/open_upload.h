@@ -10,6 +10,7 @@
 
 #include "data/semaphore.h"
 #include "library/wide_part_writer.h"
+#include "runtime/cache_disk.h"
 #include "runtime/task_scope.h"
 #include "server/part_stager.h"
 #include "server/request_body.h"
@@ -27,10 +28,12 @@ struct ReceivedFile {
 };
 
 // An upload that receives each file in a request of its own, any number of them concurrently. It
-// must outlive its Tasks. `timeout` bounds each wait for memory.
+// must outlive its Tasks. `timeout` bounds each wait for memory or for the temporary file, and its
+// end fails only that call.
 class OpenUpload {
  public:
-  OpenUpload(Runtime& runtime, AsyncPartWriter writer);
+  // `disk_threads` must outlive the upload.
+  OpenUpload(Runtime& runtime, DiskOffloader& disk_threads, AsyncPartWriter writer);
 
   // Makes `body` the content of the file at `path`, and fails an earlier call for that path. Unless
   // it succeeds, the file is incomplete. It fails without an effect if the path has had an equal or
@@ -44,23 +47,34 @@ class OpenUpload {
 
   // Returns true once no call can succeed any more.
   bool has_failed() const { return has_failed_; }
+  // The bytes of MemoryClass::kManifest that it holds.
+  uint64_t manifest_bytes() const { return manifest_bytes_; }
 
  private:
   struct State;
-  // It runs on a worker. Like a method of WidePartWriter, it returns false if it needs memory.
+  // It runs on a disk thread. Like a method of WidePartWriter, it returns false if it needs memory.
   using Step = std::function<Result<bool>(State&)>;
 
-  // The steps run one at a time. A step completes even if its caller is cancelled, so it must own
-  // what it uses.
+  // The steps run one at a time. A step that has started completes even if its caller is cancelled,
+  // so it must own what it uses.
   Task<Status> RunStep(Step step, Duration timeout);
-  Task<Status> RunStepExclusively(Step step, Duration timeout);
+  Task<Status> QueueStep(Step step, Duration timeout);
+  Task<Status> RunStepExclusively(Semaphore::Permit permit, Step step, Duration timeout);
+  Task<Result<bool>> RunOnDiskThread(std::shared_ptr<Step> step);
+  // Returns an error once any step has stalled for `timeout` during this call.
+  Task<Status> WaitForStall(Duration timeout);
 
   Runtime& runtime_;
+  DiskOffloader& disk_threads_;
   const std::shared_ptr<State> state_;
   Semaphore step_lock_{1};
   uint64_t max_put_number_ = 0;
   size_t receiving_file_count_ = 0;
   bool has_failed_ = false;
+  uint64_t manifest_bytes_ = 0;
+  std::optional<TimePoint> disk_start_time_;  // Of the step that is on a disk thread.
+  uint64_t memory_timeout_count_ = 0;
+  Status memory_error_;  // Of the last such timeout.
   TaskScope steps_{runtime_};
 };
 

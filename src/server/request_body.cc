@@ -25,13 +25,21 @@ uint64_t EstimateParsingBytes(const Cord& text) {
          kMemoryPerJsonValue * std::min<uint64_t>(value_count, kMaxJsonValueCount);
 }
 
-Task<Result<Cord>> ReadRequestPiece(HttpExchange& exchange, size_t max_bytes) {
-  Result<Cord> piece = co_await exchange.ReadBodyPiece(max_bytes);
+Task<Result<Cord>> ConvertBodyError(Task<Result<Cord>> read) {
+  Result<Cord> piece = co_await read;
   if (!piece.ok() && piece.code() != StatusCode::kOverloaded) {
     co_return MakeError(StatusCode::kInvalidArgument, "the request body is incomplete: {}",
                         piece.status().message());
   }
   co_return piece;
+}
+
+Task<Result<Cord>> ReadRequestPiece(HttpExchange& exchange, size_t max_bytes) {
+  return ConvertBodyError(exchange.ReadBodyPiece(max_bytes));
+}
+
+Task<Result<Cord>> ReadAvailablePiece(HttpExchange& exchange, size_t max_bytes) {
+  return ConvertBodyError(exchange.ReadAvailableBody(max_bytes));
 }
 
 }  // namespace
@@ -40,7 +48,8 @@ BodySource GetBodySource(HttpExchange& exchange) {
   return {.account = exchange.GetMemoryAccount(),
           .size = exchange.GetContentLength(),
           .read_piece = std::bind_front(ReadRequestPiece, std::ref(exchange)),
-          .loop = &exchange.GetLoop()};
+          .loop = &exchange.GetLoop(),
+          .read_available = std::bind_front(ReadAvailablePiece, std::ref(exchange))};
 }
 
 Task<Result<Json>> ReadJsonRequest(HttpExchange& exchange, MemoryReservation& memory,

@@ -20,6 +20,8 @@ struct BodySource {
   uint64_t buffer_bytes = 0;
   // If it is set, its I/O threads may decode a small body.
   EventLoop* loop = nullptr;
+  // If it is set, it returns at most `max_bytes` that need no wait for the client.
+  std::function<Task<Result<Cord>>(size_t max_bytes)> read_available = nullptr;
 };
 
 // A body that ends early is kInvalidArgument.

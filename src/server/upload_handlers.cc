@@ -78,7 +78,8 @@ Task<Status> HandleOpenUpload(ApiRequest& request) {
   const NodeService& service = request.context.service;
   DEED_CO_RETURN_IF_ERROR(request.context.uploads.AddOpenUpload(
       upload_id,
-      std::make_shared<OpenUpload>(request.GetLoop(), service.CreatePartWriter(service.account())),
+      std::make_shared<OpenUpload>(request.GetLoop(), request.context.disk_threads,
+                                   service.CreatePartWriter(service.account())),
       request.scope->name));
   co_return co_await request.RespondWithJson({{"upload_id", upload_id}});
 }

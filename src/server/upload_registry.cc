@@ -1,6 +1,7 @@
 #include "server/upload_registry.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -8,11 +9,14 @@
 #include "base/errors.h"
 #include "deed/limits.h"
 #include "runtime/combinators.h"
+#include "runtime/memory_budget.h"
+#include "server/open_upload.h"
 
 namespace deed {
 namespace {
 
 constexpr size_t kMaxLookupsInFlight = 8;
+constexpr Duration kReclaimInterval = 1s;
 
 uint64_t CountUploadBytes(const UploadLimits& limits, uint64_t part_bytes,
                           uint64_t manifest_bytes) {
@@ -22,9 +26,13 @@ uint64_t CountUploadBytes(const UploadLimits& limits, uint64_t part_bytes,
 
 }  // namespace
 
-UploadRegistry::UploadRegistry(Runtime& runtime, UploadLimits limits, CommitLookup find_commit)
+UploadRegistry::UploadRegistry(Runtime& runtime, UploadLimits limits, CommitLookup find_commit,
+                               std::shared_ptr<const MemoryBudget> budget)
     : runtime_(runtime), limits_(limits) {
   tasks_.Spawn(ExpireUploads());
+  if (budget != nullptr) {
+    tasks_.Spawn(ReclaimManifestMemory(std::move(budget)));
+  }
   if (find_commit) {
     tasks_.Spawn(RemoveCommittedUploads(std::move(find_commit)));
   }
@@ -175,6 +183,34 @@ void UploadRegistry::EraseEntry(std::list<Entry>::iterator entry) {
   }
   entries_by_id_.erase(entry->upload_id);
   entries_.erase(entry);
+}
+
+// The most recently used of the idle uploads stay, as far as they delay no reservation.
+Task<> UploadRegistry::ReclaimManifestMemory(std::shared_ptr<const MemoryBudget> budget) {
+  for (uint64_t previous_count = 0;;) {
+    co_await Sleep(runtime_, kReclaimInterval);
+    const uint64_t failed_count = budget->GetFailedTryCount(MemoryClass::kManifest);
+    if (std::exchange(previous_count, failed_count) == failed_count) {
+      continue;
+    }
+    uint64_t free_bytes = budget->GetMaxOrdinaryBytes(MemoryClass::kManifest);
+    std::vector<std::string> released_ids;
+    for (const Entry& entry : std::views::reverse(entries_)) {
+      if (entry.open_upload.use_count() != 1 ||
+          runtime_.GetTime() - entry.use_time < limits_.displacement_idle_time) {
+        continue;
+      }
+      if (const uint64_t size = entry.open_upload->manifest_bytes(); size <= free_bytes) {
+        free_bytes -= size;
+      } else {
+        released_ids.push_back(entry.upload_id);
+      }
+    }
+    for (const std::string& upload_id : released_ids) {
+      runtime_.Count<"api.displaced_uploads">();
+      Remove(upload_id);
+    }
+  }
 }
 
 // An upload added during a wait expires after that wait ends, so Add need not interrupt it.

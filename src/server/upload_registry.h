@@ -14,6 +14,7 @@
 
 namespace deed {
 
+class MemoryBudget;
 class OpenUpload;
 
 struct UploadLimits {
@@ -37,7 +38,10 @@ class UploadRegistry {
  public:
   using CommitLookup = std::function<Task<Result<bool>>(std::weak_ptr<StagedUpload>)>;
 
-  UploadRegistry(Runtime& runtime, UploadLimits limits, CommitLookup find_commit = nullptr);
+  // While `budget` lacks memory for manifests, it releases the idle open uploads that hold much of
+  // it.
+  UploadRegistry(Runtime& runtime, UploadLimits limits, CommitLookup find_commit = nullptr,
+                 std::shared_ptr<const MemoryBudget> budget = nullptr);
 
   // At a limit, displaces the least recently used idle uploads, since a client that has failed over
   // or exited deletes none. Fails with kOverloaded if that does not suffice. `owner` names the
@@ -96,6 +100,7 @@ class UploadRegistry {
   // Returns false, and displaces nothing, unless an upload of `size_bytes` fits afterwards.
   bool DisplaceIdleUploads(const std::string& owner, uint64_t size_bytes);
   Task<> ExpireUploads();
+  Task<> ReclaimManifestMemory(std::shared_ptr<const MemoryBudget> budget);
   Task<> RemoveCommittedUploads(CommitLookup find_commit);
 
   Runtime& runtime_;

@@ -103,12 +103,28 @@ Result<std::string_view> AsyncPartWriter::TryAppend(std::string_view bytes, cons
 }
 
 Task<Status> AsyncPartWriter::WaitForMemory(Duration timeout) {
+  co_return RecordError(co_await TryWaitForMemory(timeout));
+}
+
+Task<Status> AsyncPartWriter::TryWaitForMemory(Duration timeout) {
   DEED_CO_RETURN_IF_ERROR(CheckState());
+  if (const uint64_t size = std::exchange(awaited_manifest_bytes_, 0); size > 0) {
+    co_return co_await area_->transfers().WaitForMemory(*runtime_, manifest_memory_,
+                                                        MemoryClass::kManifest, size, timeout);
+  }
   is_large_ = true;
   // A large part's reservation falls short only after an object, so a short pack is all it keeps.
   ReleaseSpareMemory();
-  co_return RecordError(co_await area_->transfers().WaitForMemory(
-      *runtime_, file_memory_, MemoryClass::kLargePart, GetLargeReservationBytes(), timeout));
+  co_return co_await area_->transfers().WaitForMemory(
+      *runtime_, file_memory_, MemoryClass::kLargePart, GetLargeReservationBytes(), timeout);
+}
+
+bool AsyncPartWriter::TryReserveFileEntry(std::string_view path) {
+  const uint64_t size = manifest_bytes_ + kManifestBytesPerFile + path.size();
+  const bool is_reserved = size <= manifest_memory_.size() + kMaxUnreservedManifestBytes ||
+                           manifest_memory_.TryResize(MemoryClass::kManifest, size);
+  awaited_manifest_bytes_ = is_reserved ? 0 : size;
+  return is_reserved;
 }
 
 Task<Status> AsyncPartWriter::Append(std::string_view bytes, Duration timeout) {
@@ -211,12 +227,11 @@ Status AsyncPartWriter::CheckState() {
 }
 
 Status AsyncPartWriter::ReserveFileEntry(std::string_view path) {
-  manifest_bytes_ += kManifestBytesPerFile + path.size();
-  if (manifest_bytes_ <= manifest_memory_.size() + kMaxUnreservedManifestBytes ||
-      manifest_memory_.TryResize(MemoryClass::kManifest, manifest_bytes_)) {
-    return {};
+  if (!TryReserveFileEntry(path)) {
+    return RecordRefusal(awaited_manifest_bytes_);
   }
-  return RecordRefusal(manifest_bytes_);
+  manifest_bytes_ += kManifestBytesPerFile + path.size();
+  return {};
 }
 
 bool AsyncPartWriter::TryReserveBytes(uint64_t size) {

@@ -36,7 +36,14 @@ class AsyncPartWriter {
 
   // Waits until TryAppend can continue, and makes the part large. `timeout` restarts while the
   // transfers that hold the memory make progress.
+  // After TryReserveFileEntry has returned false, it waits for that entry instead.
   Task<Status> WaitForMemory(Duration timeout);
+  // The same, but a failed wait does not end the writer.
+  Task<Status> TryWaitForMemory(Duration timeout);
+
+  // Returns false if a further file at `path` must wait for the memory of its manifest entry.
+  // Without this call, BeginFile and OpenFile end the writer in that case.
+  bool TryReserveFileEntry(std::string_view path);
 
   // Appends all of `bytes` on the node's thread. `timeout` bounds each wait for memory.
   Task<Status> Append(std::string_view bytes, Duration timeout);
@@ -82,6 +89,7 @@ class AsyncPartWriter {
   bool is_large_ = false;
   MemoryReservation file_memory_;
   uint64_t manifest_bytes_ = 0;
+  uint64_t awaited_manifest_bytes_ = 0;
   MemoryReservation manifest_memory_;
   std::shared_ptr<Transfer> transfer_;  // Null until the first object.
 };

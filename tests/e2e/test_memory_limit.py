@@ -152,6 +152,46 @@ def test_request_that_cannot_fit_is_refused_at_once(cluster, namespace, tmp_path
     cluster.nodes[0].request("POST", format_path(namespace, "reads"), read).expect(200)
 
 
+def test_concurrent_batch_reads_wait_for_their_memory(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory")
+    client_count = 200
+    read = {"ranges": [{"path": "f"}], "parts": [{"name": "part"}] * 1000}
+    with run_extra_node(cluster, tmp_path, "limited", "--memory-limit", "256MiB") as node:
+        node.publish("t", "part", {"f": b"content"}).expect(200)
+        barrier = threading.Barrier(client_count, timeout=60)
+
+        def read_parts(_index):
+            barrier.wait()
+            return node.request("POST", format_path("t", "reads"), read, timeout_ms=600_000).status
+
+        with ThreadPoolExecutor(client_count) as executor:
+            assert set(executor.map(read_parts, range(client_count))) == {200}
+        assert read_peak_resident_bytes(node) <= 256 * MIB
+
+
+def test_batch_reads_with_more_extents_than_expected_succeed(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory")
+    read = {"ranges": [{"path": "f", "length": 1}], "parts": [{"name": "part"}] * 1000}
+    with run_extra_node(cluster, tmp_path, "limited", "--memory-limit", "256MiB") as node:
+        node.publish("t", "part", {"f": os.urandom(64 * MIB)}).expect(200)
+
+        def read_parts(_index):
+            return node.request("POST", format_path("t", "reads"), read, timeout_ms=600_000).status
+
+        with ThreadPoolExecutor(16) as executor:
+            assert set(executor.map(read_parts, range(16))) == {200}
+
+
+def test_scan_divides_a_batch_that_cannot_fit(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory")
+    contents = [os.urandom(size_mib * MIB) for size_mib in (1, 60, 1)]
+    with run_extra_node(cluster, tmp_path, "limited", "--memory-limit", "256MiB") as node:
+        for index, content in enumerate(contents):
+            node.publish("t", f"part{index}", {"f": content}).expect(200)
+        is_equal = run_deed("scan", "t", "f", "--node", node.url).stdout == b"".join(contents)
+    assert is_equal
+
+
 def test_cache_limit_above_the_buffer_limit_is_honored(cluster, namespace, tmp_path):
     limits = ("--buffer-limit", "16MiB", "--cache-limit", "256MiB")
     with run_extra_node(cluster, tmp_path, "cached", *limits) as node:

@@ -6,10 +6,23 @@ import json
 import os
 import subprocess
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import DEED, create_environment, format_path, run_node, wait_until
 
 MIB = 1 << 20
+# A node without a disk cache calls pwrite only for the temporary files of open uploads.
+STALL_LIBRARY_SOURCE = """
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  while (access(getenv("STALL_FLAG_PATH"), F_OK) == 0) usleep(10000);
+  return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+}
+"""
 
 
 class OpenUpload:
@@ -162,6 +175,66 @@ def test_unusable_temporary_directory_fails_the_upload(start_cluster, tmp_path):
         upload = OpenUpload(node, "t")
         assert b"TMPDIR" in upload.put_file("f", bytes(5 * MIB)).body
         upload.finish().expect(404)
+
+
+def test_put_that_waits_for_its_client_holds_no_memory(start_cluster):
+    node = start_cluster(1, "--in-memory").nodes[0]
+    upload = OpenUpload(node, "t")
+    with upload.start_file("f") as connection:
+        assert node.get_status()["buffered_bytes"] == 0
+        assert end_body(connection)[0] == 200
+
+
+def test_store_outage_fails_only_the_waiting_put(start_cluster):
+    cluster = start_cluster(1, "--in-memory", "--buffer-limit", "32MiB")
+    node = cluster.nodes[0]
+    files = {name: os.urandom(size) for name, size in (("a", 1000), ("b", 64 * MIB), ("c", 1000))}
+    upload = OpenUpload(node, "t")
+    upload.put_file("a", files["a"]).expect(200)
+    cluster.set_faults(methods=["PUT"], key_prefix="pool/blobs/", drop_reply=1)
+    with contextlib.suppress(ConnectionError):  # The response precedes the end of the body.
+        upload.put_file("b", files["b"], timeout_ms=100).expect(503)
+    cluster.set_faults()
+    for path in ("c", "b"):
+        upload.put_file(path, files[path], timeout_ms=60_000).expect(200)
+    upload.finish().expect(200)
+    upload.commit("p").expect(200)
+    is_equal = node.read_part("t", "p") == files
+    assert is_equal
+
+
+def test_stalled_temporary_files_block_no_publish(start_cluster, tmp_path):
+    library_path, flag_path = tmp_path / "stall.so", tmp_path / "is_stalled"
+    compiler = [os.environ.get("CC", "cc"), "-shared", "-fPIC", "-xc", "-", "-o", library_path]
+    subprocess.run(compiler, input=STALL_LIBRARY_SOURCE.encode(), check=True, timeout=120)
+    env = start_cluster(1, "--in-memory").env | {
+        "LD_PRELOAD": str(library_path),
+        "ASAN_OPTIONS": "verify_asan_link_order=0",
+        "STALL_FLAG_PATH": str(flag_path),
+    }
+    options = ("--server-id", "stalled", "--listen", "127.0.0.1:0", "--buffer-limit", "128MiB")
+    with run_node(tmp_path / "node.log", *options, env=env) as node:
+        # These files fill the memory for incomplete chunks, so each further one is spilled.
+        filler = OpenUpload(node, "t")
+        with contextlib.ExitStack() as cleanup:
+            for index in range(31):
+                send_chunk(cleanup.enter_context(filler.start_file(f"f{index}")), bytes(MIB))
+            wait_until(lambda: node.get_status()["buffered_bytes"] >= 30 * MIB)
+            flag_path.touch()
+            cleanup.callback(flag_path.unlink)
+            uploads = [OpenUpload(node, "t") for _ in range(10)]
+
+            def put_file(upload):
+                try:
+                    return upload.put_file("f", bytes(3 * MIB), timeout_ms=1000).status
+                except ConnectionError:  # The response has preceded the end of the body.
+                    return 503
+
+            with ThreadPoolExecutor(len(uploads)) as executor:
+                assert set(executor.map(put_file, uploads)) == {503}
+            node.publish("t", "medium", {"f": os.urandom(500_000)}).expect(200)
+        uploads[0].put_file("f", b"content").expect(200)
+        uploads[0].finish().expect(200)
 
 
 def test_closed_standard_descriptors_are_not_reused(cluster):

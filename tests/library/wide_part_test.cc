@@ -1,4 +1,6 @@
+#include <atomic>
 #include <thread>
+#include <tuple>
 
 #include "tests/library/node_fixture.h"
 
@@ -121,6 +123,27 @@ TEST_F(WidePartTest, ErrorEndsAllFilesAndFreesTheBuffers) {
   EXPECT_THAT(file->Append("x").message(), testing::HasSubstr("also the directory"));
   EXPECT_THAT(writer_->Finish(), FailsWith(StatusCode::kInvalidArgument, "also the directory"));
   EXPECT_EQ(node_->GetStatus()->buffered_bytes, 0);
+}
+
+TEST_F(WidePartTest, OpenFileWaitsForTheMemoryOfItsManifest) {
+  const TestFiles filler = GenerateFiles({10 * kKiB});
+  std::vector<Upload> uploads;
+  for (Result<Upload> upload = Stage(*node_, filler); upload.ok(); upload = Stage(*node_, filler)) {
+    uploads.push_back(*std::move(upload));
+  }
+  std::atomic<bool> is_done = false;
+  std::jthread opener([&] {
+    for (int index = 0; index < 1000; ++index) {
+      std::ignore = writer_->OpenFile("column" + std::to_string(index));
+    }
+    is_done = true;
+  });
+  while (!is_done && node_->GetStatus()->counters["memory.waits"] == 0) {
+    std::this_thread::sleep_for(1ms);  // The writer's timeout bounds this loop.
+  }
+  uploads.clear();
+  opener.join();
+  EXPECT_EQ(writer_->Finish().status().message(), "");
 }
 
 TEST_F(WidePartTest, ClosedFileRejectsBytes) {

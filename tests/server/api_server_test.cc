@@ -57,11 +57,16 @@ class ApiServerTest : public NodeFixture {
     return response.ok() ? response->status : 0;
   }
 
-  MemoryReservation OccupyClass(MemoryClass memory_class) {
-    MemoryReservation memory(GetServerHost(*node_).service.account());
-    memory.SetClass(memory_class);
-    memory.SetSize(kBufferLimitBytes);
-    return memory;
+  // Leaves space for neither a large nor an ordinary reservation.
+  std::vector<MemoryReservation> OccupyClass(MemoryClass memory_class) {
+    std::vector<MemoryReservation> reservations;
+    for (const uint64_t divisor : {2, 16, 16, 16, 16, 16, 16, 16, 16}) {
+      MemoryReservation& memory =
+          reservations.emplace_back(GetServerHost(*node_).service.account());
+      memory.SetClass(memory_class);
+      memory.SetSize(kBufferLimitBytes / divisor);
+    }
+    return reservations;
   }
 
   void WaitForNodeStatus(const std::function<bool(const NodeStatus&)>& predicate) {
@@ -104,9 +109,9 @@ TEST_F(ApiServerTest, PublishWithoutMemoryIsUnresolvedAndEachPublishReturnsItsMe
                                            {MemoryClass::kMediumPart, kMiB},
                                            {MemoryClass::kUploadInput, 8 * kMiB},
                                            {MemoryClass::kLargePart, 8 * kMiB}}) {
-    MemoryReservation occupied = OccupyClass(memory_class);
+    auto occupied = OccupyClass(memory_class);
     ExpectOverloaded(StartCall("PUT", "/p?timeout_ms=20", CreateTar(size)));
-    occupied.SetSize(0);
+    occupied.clear();
     EXPECT_EQ(ReadStatus(StartCall("PUT", "/p?overwrite=true", CreateTar(size))), 200);
     WaitUntilBudgetIsFree();
   }
@@ -123,24 +128,24 @@ TEST(OutcomeEncodingTest, UnresolvedOutcomeHasTheStatusAndTheFieldsOfItsReason) 
 TEST_F(ApiServerTest, LargeReadsWaitForMemoryAndSmallOnesPass) {
   StartServer();
   Publish(*node_, "p", GenerateFiles({kReadBatchBytes, 1}));
-  MemoryReservation occupied = OccupyClass(MemoryClass::kRead);
+  auto occupied = OccupyClass(MemoryClass::kRead);
   const Call waiting = StartCall("GET", "/p/files/file-0");
   WaitForMemoryWaiter();
   EXPECT_EQ(ReadStatus(StartCall("GET", "/p/files/file-0?timeout_ms=200")), 503);
   EXPECT_EQ(ReadStatus(StartCall("GET", "/p/files/file-1")), 200);
-  occupied.SetSize(0);
+  occupied.clear();
   EXPECT_EQ(ReadStatus(waiting), 200);
 }
 
 TEST_F(ApiServerTest, ListingsOfTheServerAndOfTheLibraryWaitForMemory) {
   StartServer();
-  MemoryReservation occupied = OccupyClass(MemoryClass::kMessage);
+  auto occupied = OccupyClass(MemoryClass::kMessage);
   const Call waiting = StartCall("GET", "?limit=10000");
   WaitForMemoryWaiter();
   EXPECT_THAT(node_->ListParts(kNamespace, {}, 20ms),
               FailsWith(StatusCode::kOverloaded, "buffer_limit_bytes"));
   EXPECT_EQ(ReadStatus(StartCall("GET", "?limit=10")), 200);
-  occupied.SetSize(0);
+  occupied.clear();
   EXPECT_EQ(ReadStatus(waiting), 200);
 }
 
@@ -158,21 +163,21 @@ TEST_F(ApiServerTest, LargeOutcomesAndListsOfViewsWaitForMemory) {
   const std::string operation = "operations/" + outcome.operation_id.ToString();
   for (const auto& [method, path] : std::vector<std::pair<std::string, std::string>>{
            {"GET", operation}, {"DELETE", operation}, {"GET", "views"}}) {
-    MemoryReservation occupied = OccupyClass(MemoryClass::kBulkReply);
+    auto occupied = OccupyClass(MemoryClass::kBulkReply);
     EXPECT_EQ(ReadStatus(StartNamespaceCall(method, path + "?timeout_ms=200")), 503) << path;
     const uint64_t wait_count = GetCounter("memory.waits");
     ASSERT_GT(wait_count, 0);
     const Call waiting = StartNamespaceCall(method, path);
     WaitForNodeStatus(
         [&](const NodeStatus& status) { return status.counters.at("memory.waits") > wait_count; });
-    occupied.SetSize(0);
+    occupied.clear();
     EXPECT_EQ(ReadStatus(waiting), 200);
   }
 }
 
 TEST_F(ApiServerTest, AnOverloadedReadIsNoUnresolvedOperation) {
   StartServer();
-  const MemoryReservation occupied = OccupyClass(MemoryClass::kMessage);
+  const auto occupied = OccupyClass(MemoryClass::kMessage);
   EXPECT_EQ(ReadStatus(StartCall("GET", "?limit=10000&timeout_ms=20")), 503);
   EXPECT_TRUE(server_->Drain(1min));
   EXPECT_EQ(ReadStatus(StartCall("GET", "/p")), 503);
@@ -197,6 +202,29 @@ TEST_F(ApiServerTest, StalledUploadsLoseTheMemoryThatAnotherNeeds) {
     stalled_calls.clear();
     WaitUntilBudgetIsFree();
   }
+}
+
+TEST_F(ApiServerTest, IdleOpenUploadLosesTheManifestMemoryThatAnotherNeeds) {
+  StartServer({.uploads = {.displacement_idle_time = 0ms}});
+  const Call open_call = StartNamespaceCall("POST", "open-uploads");
+  ASSERT_EQ(ReadStatus(open_call), 200);
+  const Json reply = *ParseJsonObject(std::string(*open_call->ReadBodyPiece(kMaxJsonBytes)));
+  const std::string path = "uploads/" + reply["upload_id"].get<std::string>();
+  // Its manifest becomes a large reservation.
+  const std::string directory = fmt::format("{0}/{0}/{0}/{0}", std::string(240, 'x'));
+  for (int index = 0; index < 4000; ++index) {
+    ASSERT_EQ(ReadStatus(
+                  StartNamespaceCall("PUT", fmt::format("{}/files/{}/{}", path, directory, index))),
+              200);
+  }
+  const ServerHost host = GetServerHost(*node_);
+  MemoryReservation memory(host.service.account());
+  const Status status = host.loop.RunBlocking([&] {
+    return memory.Resize(host.loop, MemoryClass::kManifest, kBufferLimitBytes,
+                         host.loop.GetTime() + 1min);
+  });
+  EXPECT_EQ(status.message(), "");
+  EXPECT_EQ(ReadStatus(StartNamespaceCall("DELETE", path)), 404);
 }
 
 TEST_F(ApiServerTest, SlowUploadFinishesWhileNobodyLacksMemory) {

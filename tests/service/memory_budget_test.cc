@@ -74,6 +74,44 @@ TEST_F(MemoryBudgetTest, WaitersAreServedInOrderAndAnExpiredOneIsSkipped) {
   EXPECT_TRUE(retried.Get().ok());
 }
 
+TEST_F(MemoryBudgetTest, LargeAndOrdinaryReservationsDoNotWaitForEachOther) {
+  for (const uint64_t large_bytes : {50 * kMiB, 200 * kMiB}) {  // The class has 52 MiB.
+    MemoryReservation slow_read(account_);
+    ASSERT_TRUE(slow_read.TryResize(MemoryClass::kRead, 5 * kMiB));
+    ASSERT_TRUE(first_.TryResize(MemoryClass::kRead, large_bytes));
+    const Future<Status> second_large = StartResize(second_, large_bytes);
+    scheduler_.RunFor(1s);
+    EXPECT_FALSE(second_large.IsReady());
+    EXPECT_EQ(FillClass(MemoryClass::kRead, kMiB).size(), 8);
+    first_.SetSize(0);
+    scheduler_.RunFor(1ms);
+    EXPECT_TRUE(second_large.IsReady());
+    second_.SetSize(0);
+  }
+}
+
+TEST_F(MemoryBudgetTest, LargeReservationThatLacksOverdraftBlocksNoOrdinaryOne) {
+  const auto account = std::make_shared<MemoryAccount>(std::make_shared<MemoryBudget>(
+      100 * kMiB, std::make_shared<RuntimeHandle>(), 0, /*max_overdraft_bytes=*/10 * kMiB));
+  MemoryReservation slow_read(account);
+  MemoryReservation large_read(account);
+  ASSERT_TRUE(slow_read.TryResize(MemoryClass::kRead, 5 * kMiB));
+  const Future<Status> large = StartResize(large_read, 40 * kMiB);
+  scheduler_.RunFor(1s);
+  EXPECT_FALSE(large.IsReady());
+  EXPECT_TRUE(MemoryReservation(account).TryResize(MemoryClass::kRead, kMiB));
+  slow_read.SetSize(0);
+  scheduler_.RunFor(1ms);
+  EXPECT_TRUE(large.IsReady());
+  tasks_.CancelAll();
+}
+
+TEST_F(MemoryBudgetTest, PiecesOfALargeReservationAreOrdinary) {
+  ASSERT_TRUE(first_.TryResize(MemoryClass::kRead, 20 * kMiB));
+  const MemoryReservation piece = first_.Split(10 * kMiB, account_);
+  EXPECT_TRUE(second_.TryResize(MemoryClass::kRead, 200 * kMiB));
+}
+
 TEST_F(MemoryBudgetTest, CancelledWaiterLeavesItsQueue) {
   const auto held = FillClass(MemoryClass::kRead, 10 * kMiB);
   StartResize(first_, 10 * kMiB);
