@@ -1,5 +1,7 @@
 #include "catalog/block_set.h"
 
+#include <algorithm>
+
 namespace deed {
 namespace {
 
@@ -41,7 +43,20 @@ uint64_t BlockSet::GetReadAheadBytes() const {
   return is_for_scan_ ? kScanReadAheadBytes : expected_bytes_ + pinned_bytes_;
 }
 
+BlockSet::MissingBlocks BlockSet::TakeMissingBlocks() {
+  const size_t max_count = std::max(first_read_count_, pinned_blocks_.size());
+  if (missing_blocks_.size() <= max_count) {
+    return std::exchange(missing_blocks_, {});
+  }
+  MissingBlocks blocks;
+  while (blocks.size() < max_count) {
+    blocks.insert(blocks.end(), missing_blocks_.extract(missing_blocks_.begin()));
+  }
+  return blocks;
+}
+
 void BlockSet::PinBlock(const MissingBlock& missing, CatalogBlock block) {
+  pinned_memory_bytes_ += block.entries != nullptr ? block.entries->GetMemoryBytes() : 0;
   pinned_bytes_ += block.entries != nullptr ? missing.range.size : 0;
   pinned_blocks_[GetCatalogBlockId(*missing.run, missing.range)] = std::move(block);
 }

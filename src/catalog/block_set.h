@@ -41,6 +41,11 @@ class BlockSet {
   // Announces a search that needs about this many stored bytes.
   void ExpectScanBytes(uint64_t size_bytes) { expected_bytes_ = size_bytes; }
 
+  // Makes each read take at most `count` of the missing blocks, or as many as are pinned already.
+  // The caller can then check `pinned_memory_bytes` between the reads.
+  void LimitFirstRead(size_t count) { first_read_count_ = count; }
+  uint64_t pinned_memory_bytes() const { return pinned_memory_bytes_; }
+
   // Grows with the pinned blocks, so a long search is repeated a logarithmic number of times.
   uint64_t GetReadAheadBytes() const;
 
@@ -48,7 +53,7 @@ class BlockSet {
 
   // The following methods are for CatalogReader.
 
-  MissingBlocks TakeMissingBlocks() { return std::exchange(missing_blocks_, {}); }
+  MissingBlocks TakeMissingBlocks();
   void PinBlock(const MissingBlock& missing, CatalogBlock block);
 
   // Returns false if an earlier call had the same run.
@@ -62,6 +67,8 @@ class BlockSet {
   bool is_for_scan_ = false;
   absl::flat_hash_map<CatalogBlockId, CatalogBlock> pinned_blocks_;
   uint64_t pinned_bytes_ = 0;  // As stored.
+  uint64_t pinned_memory_bytes_ = 0;
+  size_t first_read_count_ = SIZE_MAX;
   uint64_t expected_bytes_ = uint64_t{256} << 10;
   MissingBlocks missing_blocks_;
   std::set<CatalogBlockId> absent_index_ids_;

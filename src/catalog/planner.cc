@@ -34,6 +34,12 @@ std::string EncodeAttributes(const pb::Mutation& mutation) {
   return bytes;
 }
 
+Refusal RefuseForMemory() {
+  return {pb::Receipt::INVALID_MANIFEST,
+          "the manifests need more memory than the memory-limit of the leader permits; raise that "
+          "limit, divide the transaction, or replace its snapshot with a restore"};
+}
+
 // A step that exceeds the work budget returns early, and Plan then discards the drafts.
 class Planner {
  public:
@@ -116,9 +122,7 @@ class Planner {
       return Refusal{pb::Receipt::ABORTED, "the operation was aborted"};
     }
     if (input_.exceeds_memory_limit) {
-      return Refusal{pb::Receipt::INVALID_MANIFEST,
-                     "the snapshot needs more memory than the memory-limit of its leader permits; "
-                     "raise that limit, or copy the parts with a restore"};
+      return RefuseForMemory();
     }
     const auto is_lost = [](const pb::Mutation& mutation) {
       return mutation.has_upload() && !mutation.has_content();
@@ -261,6 +265,9 @@ class Planner {
     MaybeRefusal refusal =
         CheckPresent(source, mutation, mutation.source_namespace(), mutation.source_name());
     const pb::Mutation::Type type = mutation.type();
+    if (!refusal && type != pb::Mutation::REQUIRE) {
+      refusal = SpendOnSource(*source);
+    }
     if (!refusal && (type == pb::Mutation::RENAME || type == pb::Mutation::CLONE)) {
       refusal = CopyToTarget(
           mutation,
@@ -270,6 +277,10 @@ class Planner {
       drafts_.at(mutation.source_namespace()).Remove(mutation.source_name());
     }
     return refusal;
+  }
+
+  MaybeRefusal SpendOnSource(const SerializedPart& source) {
+    return source_budget_.Spend(source) ? MaybeRefusal(RefuseForMemory()) : std::nullopt;
   }
 
   MaybeRefusal CopyToTarget(const pb::Mutation& mutation, const SerializedPart& source) {
@@ -335,7 +346,8 @@ class Planner {
               CheckPresent(part, source, mutation.source_namespace(), source.name())) {
         return refusal;
       }
-      if (MaybeRefusal refusal = copy_budget_.Spend(*part)) {
+      if (MaybeRefusal refusal =
+              copy_budget_.Spend(*part).or_else([&] { return SpendOnSource(*part); })) {
         return refusal;
       }
       if (!work_.SpendOnRebuilding(GetPlainBytes(*part))) {
@@ -516,6 +528,7 @@ class Planner {
   std::vector<Change> changes_;
   std::string span_buffer_;
   CopyBudget copy_budget_{size_t{128} << 20};
+  CopyBudget source_budget_{input_.max_source_bytes};
   CopyBudget snapshot_budget_{size_t{512} << 20};  // For the snapshots after the first.
   bool has_snapshot_ = false;
 };

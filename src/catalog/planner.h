@@ -25,8 +25,10 @@ struct PlannerInput {
   // The sources of the snapshots in `copied_parts` that were never written, or are deleted.
   std::set<std::string> absent_sources;
   bool exceeds_index_limit = false;  // The offset of a transfer would be too large (S153).
-  // The snapshots need too much memory. `namespaces` then has only the home.
+  // The manifests need too much memory. `namespaces` then has only the home.
   bool exceeds_memory_limit = false;
+  // Of the parts that it removes, renames, clones or concatenates by name.
+  uint64_t max_source_bytes = UINT64_MAX;
   uint64_t time_ms = 0;
   int max_parts_per_change = 0;
   uint64_t max_resolved_bytes = UINT64_MAX;  // Of a part whose files the planner joins.

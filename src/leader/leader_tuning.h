@@ -59,8 +59,13 @@ struct LeaderTuning {
   size_t purge_step_bytes = size_t{256} << 10;
   // The estimated memory of all running snapshots. A transaction that needs more is refused.
   uint64_t max_snapshot_memory_bytes = UINT64_MAX;
+  // That limit also covers the manifests that transactions remove, rename, clone or concatenate.
+  bool limits_source_manifests = false;
   // A clone or a concatenation is refused if the resolve of its result would need more.
   uint64_t max_resolved_bytes = UINT64_MAX;
+  // See ShardBudget.
+  size_t max_shard_count = SIZE_MAX;
+  size_t max_drop_count = SIZE_MAX;
 };
 
 }  // namespace deed

@@ -5,6 +5,7 @@
 
 #include "leader/checkpointer.h"
 #include "leader/log_selector.h"
+#include "leader/shard_budget.h"
 #include "pool/node_identity.h"
 #include "replica/log_tail_cache.h"
 
@@ -50,6 +51,7 @@ class OwnLog {
 
   CatalogReader& catalog_reader() { return catalog_reader_; }
   CatalogMaintainer& catalog_maintainer() { return *catalog_maintainer_; }
+  ShardBudget& shard_budget() { return shard_budget_; }
 
  private:
   Task<> Run();
@@ -72,6 +74,7 @@ class OwnLog {
   WitnessQuery& witnesses_;
   CatalogReader catalog_reader_{pool_, tuning_.catalog.cache_bytes};
   LogSelector selector_{pool_, identity_, tuning_};
+  ShardBudget shard_budget_{runtime_};
   SessionPointer session_;
   std::shared_ptr<Checkpointer> checkpointer_;
   Status open_error_;

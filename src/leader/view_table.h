@@ -50,6 +50,7 @@ class ViewTable {
   bool empty() const { return leases_.empty() && drops_.empty() && shared_attributes_.empty(); }
   const std::map<std::string, Entry>& leases() const { return leases_; }
   size_t lease_count() const { return leases_.size(); }
+  size_t drop_count() const { return drops_.size(); }
   // Counts the views with this `reader_principal`, which may be empty.
   size_t CountLeases(const std::string& reader_principal) const;
   // No view expires, and no shared attributes are unused, before this time.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "catalog/internal_parts.h"
 
@@ -11,6 +12,8 @@ namespace {
 // The use that caused an adoption, its purge and its first checkpoint end within this time.
 constexpr Duration kFirstUseDuration = 10s;
 constexpr Duration kMinUnusedDuration = 500ms;
+// The lock, the record and the outcome of one transaction can each appear as a use.
+constexpr int kMaxFirstUseCount = 3;
 // Smaller properties take less memory than the rest of a shard.
 constexpr uint64_t kMinCountedPropertyBytes = 4096;
 
@@ -116,6 +119,17 @@ bool WokenShards::IsEvictable(const ShardLeader& shard) const {
   const Entry* entry = FindEntry(shard);
   return entry != nullptr && (entry->has_properties || GetUseTime(shard) < end_time) &&
          runtime_.GetTime() >= GetUseTime(shard) + kMinUnusedDuration;
+}
+
+bool WokenShards::ObserveRepeatedUse(const ShardLeader& shard) {
+  if (FindEntry(shard) == nullptr) {
+    return false;
+  }
+  Entry& entry = entries_.at(shard.id());
+  if (std::exchange(entry.observed_use_time, shard.last_use_time()) != shard.last_use_time()) {
+    ++entry.observed_use_count;
+  }
+  return !entry.has_properties && entry.observed_use_count > kMaxFirstUseCount;
 }
 
 bool WokenShards::IsOverdue(const ShardLeader& shard) const {

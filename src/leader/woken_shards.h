@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "leader/shard_leader.h"
@@ -45,6 +46,9 @@ class WokenShards {
   // Returns true if `shard` is not in use, and has large properties or was used only just after its
   // adoption.
   bool IsEvictable(const ShardLeader& shard) const;
+  // Call it periodically. Returns true once `shard` has had more than one use since its adoption,
+  // unless it has large properties.
+  bool ObserveRepeatedUse(const ShardLeader& shard);
   // Returns true if `shard` should have become evictable by now.
   bool IsOverdue(const ShardLeader& shard) const;
 
@@ -56,6 +60,8 @@ class WokenShards {
     std::weak_ptr<ShardLeader> shard;
     uint64_t size_bytes = 0;
     bool has_properties = false;
+    std::optional<TimePoint> observed_use_time = {};
+    int observed_use_count = 0;
   };
   using EntryMap = std::map<ShardId, Entry>;
 

@@ -19,6 +19,9 @@ constexpr uint64_t kDefaultOverdraftBytes = uint64_t{512} << 20;
 // The disk cache has a write queue and read buffers, and an index that is largest for small blocks.
 constexpr uint64_t kDiskCacheBufferBytes = uint64_t{80} << 20;
 constexpr uint64_t kDiskBytesPerIndexByte = 64;
+// Both are measured as resident memory.
+constexpr uint64_t kBytesPerLedShard = uint64_t{9} << 10;
+constexpr uint64_t kBytesPerDropView = uint64_t{1} << 10;
 
 double GetMemoryScale(uint64_t limit_bytes) {
   return static_cast<double>(limit_bytes - kFixedMemoryBytes) /
@@ -76,7 +79,11 @@ void MemoryPlan::ApplyToTuning(NodeTuning& tuning) const {
     const MemoryBudget budget(buffer_limit_bytes, /*handle=*/nullptr, 0, max_overdraft_bytes);
     tuning.leader.max_resolved_bytes =
         GetMaxResolvedBytes(budget.GetMaxReservationBytes(MemoryClass::kManifest));
+    tuning.leader.limits_source_manifests = true;
     tuning.unload.evicts_properties = true;
+    const uint64_t state_bytes = (memory_limit_bytes - kFixedMemoryBytes) / 4;
+    tuning.leader.max_shard_count = state_bytes / kBytesPerLedShard;
+    tuning.leader.max_drop_count = state_bytes / kBytesPerDropView;
   }
   tuning.feed.batch_segment_count =
       static_cast<uint32_t>(ScaleDown(tuning.feed.batch_segment_count));

@@ -57,6 +57,25 @@ Task<Result<bool>> ShardCaller::HasBinding(ShardId id, TimePoint deadline) {
   co_return binding.exists();
 }
 
+Task<Status> ShardCaller::WaitForSpace(ShardId id, TimePoint deadline) {
+  return WaitForShardSpace(own_log_, directory_, std::move(id), deadline);
+}
+
+Task<Status> WaitForShardSpace(OwnLog& own_log, LeaderDirectory& directory, ShardId id,
+                               TimePoint deadline) {
+  const ShardBudget& budget = own_log.shard_budget();
+  if (budget.HasSpaceForShard(own_log.GetSession()) || own_log.Find(id) != nullptr ||
+      directory.FindRoute(id)) {
+    co_return Status();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
+                           co_await directory.bindings().Read(id, deadline));
+  if (binding.exists() && !IsUnloaded(binding.value)) {
+    co_return Status();
+  }
+  co_return co_await budget.WaitForShardSpace(own_log.GetSession(), deadline);
+}
+
 PeerRequest CreateShardRequest(const ShardId& shard, uint64_t try_id) {
   PeerRequest request;
   request.message.set_namespace_name(shard.namespace_name());

@@ -26,6 +26,10 @@ class ShardCaller {
   // Returns false if the shard has never had a leader. A call would then create it.
   Task<Result<bool>> HasBinding(ShardId id, TimePoint deadline);
 
+  // Precedes a try, which must not wait while it holds locks. See WaitForShardSpace.
+  Task<Status> WaitForSpace(ShardId id, TimePoint deadline);
+  const ShardBudget& shard_budget() const { return own_log_.shard_budget(); }
+
  private:
   Task<Result<pb::Reply>> CallOnce(const ShardId& id, PeerRequest& request, TimePoint deadline);
 
@@ -35,6 +39,11 @@ class ShardCaller {
   LeaderDirectory& directory_;
   WokenShards& woken_shards_;
 };
+
+// Waits for the ShardBudget if the shard is new or unloaded. A takeover and the search for a remote
+// leader add no state to the fleet's memory, and do not wait.
+Task<Status> WaitForShardSpace(OwnLog& own_log, LeaderDirectory& directory, ShardId id,
+                               TimePoint deadline);
 
 // Returns a request to `shard` about the try, without a step.
 PeerRequest CreateShardRequest(const ShardId& shard, uint64_t try_id);

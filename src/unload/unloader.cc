@@ -34,6 +34,9 @@ constexpr size_t kMaxBatchStateBytes = size_t{32} << 20;
 constexpr size_t kMaxInlineStateBytes = size_t{64} << 10;
 constexpr Duration kStepTimeout = 30s;
 constexpr Duration kEvictionInterval = 100ms;
+constexpr Duration kBudgetInterval = 200ms;
+// A shard that was used more recently is in use, and is not evicted.
+constexpr Duration kMinEvictedIdleDuration = 500ms;
 constexpr int kMaxWriteGapFactor = 16;  // About two hours by default.
 constexpr int kAwaitedWriteGapCount = 4;
 // A slower store gets no load from unloading.
@@ -106,7 +109,7 @@ class LogUnloader {
       for (ShardLeaderPointer& shard : std::exchange(counted_shards, {})) {
         if (is_evictable(*shard)) {
           shards.push_back(std::move(shard));
-        } else if (woken.IsOverdue(*shard)) {
+        } else if (woken.ObserveRepeatedUse(*shard) || woken.IsOverdue(*shard)) {
           woken.Remove(*shard);
         }
       }
@@ -119,8 +122,82 @@ class LogUnloader {
     }
   }
 
+  // Keeps the shards and their drops within the ShardBudget.
+  Task<> EnforceShardBudget() {
+    ShardBudget::Usage& usage = node_.own_log.shard_budget().usage();
+    usage.pinned_count = 0;
+    const absl::Cleanup stop = [&usage] { usage = {}; };
+    TaskScope eviction(runtime_);
+    while (true) {
+      co_await Sleep(runtime_, kBudgetInterval);
+      usage.drop_count = 0;
+      for (const ShardId& id : session_.viewed_shards()) {
+        const ShardLeaderPointer shard = session_.Find(id);
+        usage.drop_count += shard == nullptr ? 0 : shard->views().table().drop_count();
+      }
+      if (eviction.size() == 0) {
+        eviction.Spawn(EvictLeastRecentlyUsed(usage));
+      }
+    }
+  }
+
  private:
   using ShardPredicate = std::function<bool(const ShardLeader&)>;
+
+  bool IsUnused(const ShardLeader& shard) const {
+    return runtime_.GetTime() - GetUseTime(shard) >= kMinEvictedIdleDuration;
+  }
+
+  static TimePoint GetUseTime(const ShardLeader& shard) {
+    return shard.last_use_time().value_or(shard.adoption_time());
+  }
+
+  // Unloads one batch of what exceeds three quarters of either limit, so that calls rarely wait.
+  Task<> EvictLeastRecentlyUsed(ShardBudget::Usage& usage) {
+    const size_t kept_shard_count = session_.tuning().max_shard_count / 4 * 3;
+    const size_t kept_drop_count = session_.tuning().max_drop_count / 4 * 3;
+    if (session_.shards().size() <= kept_shard_count && usage.drop_count <= kept_drop_count) {
+      usage.pinned_count = 0;
+      co_return;
+    }
+    if (node_.epochs.erasure_request_number() != 0 || !co_await IsCollectorRunning()) {
+      usage.pinned_count = SIZE_MAX;
+      co_await Sleep(runtime_, tuning_.min_led_time);
+      co_return;
+    }
+    ShardList candidates;
+    usage.pinned_count = 0;
+    for (const auto& [id, shard] : session_.shards()) {
+      if (IsUnused(*shard) && MustStayLoaded(*shard)) {
+        ++usage.pinned_count;
+      } else if (IsUnused(*shard)) {
+        candidates.push_back(shard);
+      }
+    }
+    std::ranges::sort(candidates, {},
+                      [](const ShardLeaderPointer& shard) { return GetUseTime(*shard); });
+    size_t shard_count = session_.shards().size() - usage.pinned_count;
+    size_t drop_count = usage.drop_count;
+    std::deque<ShardLeaderPointer> shards;
+    for (ShardLeaderPointer& shard : std::exchange(candidates, {})) {
+      const size_t own_drop_count = std::min(drop_count, shard->views().table().drop_count());
+      const bool is_in_excess =
+          shard_count > kept_shard_count || (drop_count > kept_drop_count && own_drop_count > 0);
+      if (is_in_excess && shards.size() < tuning_.batch_shard_count && IsUnloadable(*shard)) {
+        --shard_count;
+        drop_count -= own_drop_count;
+        shards.push_back(std::move(shard));
+      }
+    }
+    if (shards.empty()) {
+      co_await Sleep(runtime_, kMinEvictedIdleDuration);
+      co_return;
+    }
+    runtime_.Count<"node.shard_evictions">(shards.size());
+    co_await UnloadInBatches(std::move(shards), [this](const ShardLeader& shard) {
+      return IsUnused(shard) && IsUnloadable(shard);
+    });
+  }
 
   // Finds those that came with a takeover or with another shard's transaction, and those whose
   // eviction has failed.
@@ -175,8 +252,7 @@ class LogUnloader {
 
   // Before the first use in this term, the newest receipt shows the last one.
   Duration GetIdleDuration(const ShardLeader& shard) const {
-    const Duration duration =
-        runtime_.GetTime() - shard.last_use_time().value_or(shard.adoption_time());
+    const Duration duration = runtime_.GetTime() - GetUseTime(shard);
     if (shard.last_use_time()) {
       return duration;
     }
@@ -386,6 +462,9 @@ Task<> RunUnloader(UnloaderDependencies node, UnloadTuning tuning, RepackTuning 
     TaskScope scope(node.pool.runtime);
     scope.Spawn(unloader.Run());
     scope.Spawn(unloader.RunEvictions());
+    if (session->tuning().max_shard_count != SIZE_MAX) {
+      scope.Spawn(unloader.EnforceShardBudget());
+    }
     co_await session->writer().WaitUntilEnded();
   }
 }

@@ -82,6 +82,15 @@ TEST_F(WokenShardsTest, TablesThatStayInUseBlockNoAdoption) {
   EXPECT_THAT(node.core().GetStatus().led_namespaces, SizeIs(10));
 }
 
+TEST_F(WokenShardsTest, TablesThatStayInUseDelayNoAdoption) {
+  sim::SimNode& node = cluster_.StartNode("node");
+  std::list<BackgroundLoad> loads;
+  for (int table = 0; table < 20; ++table) {
+    ExpectPublishWithoutDelay(node, GetName(table));
+    loads.emplace_back(node, GetName(table));
+  }
+}
+
 TEST_F(WokenShardsTest, TablesAboveTheStateLimitDelayNoAdoption) {
   cluster_.default_config().tuning.unload.max_state_bytes = 100'000;
   sim::SimNode& node = cluster_.StartNode("node");

@@ -47,6 +47,43 @@ uint64_t EstimateSnapshotBytes(const SerializedPart& part) {
   return kSnapshotCopyCount * part.bytes().size() + kBytesPerPart;
 }
 
+// A rename also repeats the manifest that it removes. See
+// journal/bugs/renames_of_wide_parts_exceed_memory_limit.md.
+constexpr uint64_t kSourceCopyCount = 5;
+// The blocks also have other parts, so they may take this greater share of the memory.
+constexpr uint64_t kBlockShareDivisor = 3;
+// A block has at least one manifest, and few are larger than this.
+constexpr uint64_t kExpectedMaxBlockBytes = uint64_t{4} << 20;
+// An operation that reads more than this share of its limit does so only after the earlier ones.
+constexpr uint64_t kUnqueuedShareDivisor = 16;
+
+// Of the clones of a restore, which divides a refused transaction. The target's leader may have the
+// least memory-limit, and also retains each dropped part that a clone replaces.
+constexpr uint64_t kMaxRestoredBytes = uint64_t{4} << 20;
+constexpr size_t kSampledSourceCount = 16;
+constexpr size_t kMaxSourceReadCount = 256;
+constexpr uint64_t kMaxSourceBytesInFlight = uint64_t{4} << 20;
+
+// Returns true if the size of its manifests is limited, and known only once they are read.
+bool HasUnmeasuredSources(const Preparation& preparation) {
+  const auto has_source_part = [](const pb::Mutation& mutation) {
+    return mutation.type() == pb::Mutation::REMOVE || mutation.type() == pb::Mutation::RENAME ||
+           mutation.type() == pb::Mutation::CLONE || mutation.type() == pb::Mutation::CONCATENATE;
+  };
+  const auto& mutations = preparation.operation.mutations();
+  return preparation.session->tuning().limits_source_manifests &&
+         std::ranges::any_of(mutations, has_source_part) &&
+         std::ranges::none_of(mutations, IsSnapshot);
+}
+
+bool MayKeepReadBytes(const Preparation& preparation, uint64_t size_bytes, uint64_t max_bytes) {
+  return size_bytes <= (preparation.is_queued() ? max_bytes : max_bytes / kUnqueuedShareDivisor);
+}
+
+bool IsUndoableDrop(const pb::Mutation& mutation) {
+  return IsDrop(mutation) && !mutation.is_permanent();
+}
+
 }  // namespace
 
 Preparation::Preparation(SessionPointer session, const pb::Request& request)
@@ -54,14 +91,30 @@ Preparation::Preparation(SessionPointer session, const pb::Request& request)
       operation(request.execute()),
       home_id(request.namespace_name()),
       locked_names(GetMutatedNamespaces(operation)) {
-  *input.blocks = BlockSet(&this->session->GetCatalogCache());
+  ResetBlocks();
   input.home = GetNamespaceOfShard(request.namespace_name());
   input.max_parts_per_change = this->session->tuning().max_parts_per_change;
   input.max_resolved_bytes = this->session->tuning().max_resolved_bytes;
-  needs_memory = this->session->tuning().max_snapshot_memory_bytes != UINT64_MAX &&
-                 std::ranges::any_of(operation.mutations(), [](const pb::Mutation& mutation) {
-                   return IsSnapshot(mutation) || mutation.has_properties();
-                 });
+  const LeaderTuning& tuning = this->session->tuning();
+  if (tuning.max_snapshot_memory_bytes == UINT64_MAX && tuning.max_shard_count == SIZE_MAX) {
+    return;
+  }
+  if (tuning.limits_source_manifests) {
+    input.max_source_bytes = tuning.max_snapshot_memory_bytes / kSourceCopyCount;
+  }
+  needs_memory =
+      locked_names.size() > 1 ||
+      std::ranges::any_of(operation.mutations(), [](const pb::Mutation& mutation) {
+        return IsSnapshot(mutation) || mutation.has_properties() || IsUndoableDrop(mutation);
+      });
+}
+
+void Preparation::ResetBlocks() {
+  *input.blocks = BlockSet(&session->GetCatalogCache());
+  if (HasUnmeasuredSources(*this)) {
+    input.blocks->LimitFirstRead(1 + session->tuning().max_snapshot_memory_bytes /
+                                         kExpectedMaxBlockBytes);
+  }
 }
 
 Preparation::~Preparation() {
@@ -196,9 +249,7 @@ void Preparation::AddView(const std::string& name, const ShardLeaderPointer& sha
 Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::Need need,
                                         const PeerRequest& request, TimePoint deadline) {
   if (need == Preparation::Need::kBlocks) {
-    const ShardLeaderPointer shard = preparation.session->Find(preparation.home_id);
-    co_return co_await preparation.session->ReadMissingBlocks(*shard, *preparation.input.blocks,
-                                                              deadline);
+    co_return co_await ReadBlocks(preparation, deadline);
   }
   if (need == Preparation::Need::kUnlock) {
     preparation.ReleaseHeldLocks();
@@ -206,13 +257,15 @@ Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::N
   }
   if (need == Preparation::Need::kMemory) {  // The operation holds no lock yet.
     preparation.needs_memory = false;
+    DEED_CO_RETURN_IF_ERROR(co_await ReserveShardState(preparation, deadline));
     DEED_CO_RETURN_IF_ERROR(co_await ReserveProperties(preparation, deadline));
     co_return co_await ReserveSnapshots(preparation, deadline);
   }
   ShardLeaderPointer home = preparation.session->Find(preparation.home_id);
   DEED_CO_RETURN_IF_ERROR(co_await SelectLockedSources(preparation, deadline));
   DEED_CO_RETURN_IF_ERROR(co_await ReadCopiedParts(preparation, deadline));
-  if (need == Preparation::Need::kCopiedParts && preparation.ignored_sources.empty()) {
+  if (preparation.input.exceeds_memory_limit ||
+      (need == Preparation::Need::kCopiedParts && preparation.ignored_sources.empty())) {
     co_return Status();
   }
   preparation.ReleaseHeldLocks();
@@ -233,6 +286,42 @@ Task<Status> OperationPreparer::WaitForUnlock(ShardLeaderPointer shard, TimePoin
                   QuoteText(FormatShardName(shard->namespace_name())));
 }
 
+Task<Status> OperationPreparer::ReadBlocks(Preparation& preparation, TimePoint deadline) {
+  LogSession& session = *preparation.session;
+  const ShardLeaderPointer shard = session.Find(preparation.home_id);
+  DEED_CO_RETURN_IF_ERROR(
+      co_await session.ReadMissingBlocks(*shard, *preparation.input.blocks, deadline));
+  const uint64_t size_bytes = preparation.input.blocks->pinned_memory_bytes();
+  const uint64_t max_bytes = session.tuning().max_snapshot_memory_bytes / kBlockShareDivisor;
+  if (!HasUnmeasuredSources(preparation) || MayKeepReadBytes(preparation, size_bytes, max_bytes)) {
+    co_return Status();
+  }
+  preparation.ResetBlocks();
+  co_return co_await HandleLargeRead(preparation, size_bytes, max_bytes, deadline);
+}
+
+// The total is still unknown, so the operation takes a share with which it runs alone.
+Task<Status> OperationPreparer::HandleLargeRead(Preparation& preparation, uint64_t size_bytes,
+                                                uint64_t max_bytes, TimePoint deadline) {
+  if (size_bytes > max_bytes) {
+    preparation.input.exceeds_memory_limit = true;
+    co_return Status();
+  }
+  co_return co_await WaitInQueue(
+      preparation, preparation.session->tuning().max_snapshot_memory_bytes / 4 * 3, deadline);
+}
+
+Task<Status> OperationPreparer::ReserveShardState(const Preparation& preparation,
+                                                  TimePoint deadline) {
+  for (const std::string& name : preparation.locked_names) {
+    DEED_CO_RETURN_IF_ERROR(co_await commit_.caller.WaitForSpace(ShardId(name), deadline));
+  }
+  if (std::ranges::none_of(preparation.operation.mutations(), IsUndoableDrop)) {
+    co_return Status();
+  }
+  co_return co_await commit_.caller.shard_budget().WaitForDropSpace(preparation.session, deadline);
+}
+
 // The home is charged for all, until the unloader counts each shard's own properties.
 Task<Status> OperationPreparer::ReserveProperties(Preparation& preparation, TimePoint deadline) {
   uint64_t size_bytes = 0;
@@ -246,16 +335,22 @@ Task<Status> OperationPreparer::ReserveProperties(Preparation& preparation, Time
   co_return Status();
 }
 
-// The parts of an earlier snapshot take memory until they are flushed.
 Task<Status> OperationPreparer::ReserveSnapshots(Preparation& preparation, TimePoint deadline) {
-  LogSession& session = *preparation.session;
-  const uint64_t max_bytes = session.tuning().max_snapshot_memory_bytes;
+  const uint64_t max_bytes = preparation.session->tuning().max_snapshot_memory_bytes;
   DEED_CO_ASSIGN_OR_RETURN(const uint64_t size_bytes,
                            co_await MeasureSnapshots(preparation, deadline));
   preparation.input.exceeds_memory_limit = size_bytes > max_bytes;
   if (size_bytes == 0 || size_bytes > max_bytes) {
     co_return Status();
   }
+  co_return co_await WaitInQueue(preparation, size_bytes, deadline);
+}
+
+// The parts of an earlier copy take memory until they are flushed.
+Task<Status> OperationPreparer::WaitInQueue(Preparation& preparation, uint64_t size_bytes,
+                                            TimePoint deadline) {
+  LogSession& session = *preparation.session;
+  const uint64_t max_bytes = session.tuning().max_snapshot_memory_bytes;
   const auto entry = preparation.JoinQueue(snapshot_queue_, size_bytes);
   const auto get_needed_bytes = [&] {
     const uint64_t resident_bytes = session.flushable_bytes();
@@ -267,8 +362,8 @@ Task<Status> OperationPreparer::ReserveSnapshots(Preparation& preparation, TimeP
   while (get_needed_bytes() > max_bytes) {
     if (!(co_await session.WaitForFlush(deadline)).ok()) {
       co_return MakeError(StatusCode::kOverloaded,
-                          "timeout while a snapshot waits for {} of the {} bytes that the "
-                          "memory-limit permits for all snapshots",
+                          "timeout while a transaction waits for {} of the {} bytes that the "
+                          "memory-limit permits for all copied manifests",
                           size_bytes, max_bytes);
     }
   }
@@ -366,14 +461,65 @@ Task<Status> OperationPreparer::ReadCopiedParts(Preparation& preparation, TimePo
       }
     }
   }
-  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
-      runtime_, indexes.size(), 256,
-      [&](size_t position) { return ReadSource(preparation, indexes[position], deadline); }));
+  DEED_CO_RETURN_IF_ERROR(co_await ReadSources(preparation, indexes, deadline));
   auto& copied_parts = preparation.input.copied_parts;
   for (const auto& [index, first_index] : repeated_indexes) {
     if (copied_parts.contains(first_index)) {
       copied_parts[index] = copied_parts.at(first_index);
     }
+  }
+  co_return Status();
+}
+
+Task<Status> OperationPreparer::ReadSources(Preparation& preparation,
+                                            const std::vector<int>& indexes, TimePoint deadline) {
+  PlannerInput& input = preparation.input;
+  const auto is_clone = [&](int index) {
+    return preparation.operation.mutations(index).type() == pb::Mutation::CLONE;
+  };
+  const bool is_limited = HasUnmeasuredSources(preparation);
+  const bool is_divisible = preparation.operation.has_drop_fence() && indexes.size() > 1;
+  const uint64_t max_bytes = is_limited ? input.max_source_bytes : UINT64_MAX;
+  while (!input.exceeds_memory_limit) {
+    uint64_t size_bytes = 0;
+    const auto exceeds_restore_limit = [&] {
+      return is_divisible && size_bytes > kMaxRestoredBytes;
+    };
+    const auto may_keep = [&] {
+      return !exceeds_restore_limit() && MayKeepReadBytes(preparation, size_bytes, max_bytes);
+    };
+    size_t read_count = 0;
+    const auto read_source = [&](size_t /*position*/) -> Task<Status> {
+      const int index = indexes[read_count++];
+      DEED_CO_RETURN_IF_ERROR(co_await ReadSource(preparation, index, deadline));
+      if (is_clone(index) && !input.copied_parts.at(index).empty()) {
+        size_bytes += input.copied_parts.at(index).front()->bytes().size();
+      }
+      co_return may_keep() ? Status() : Status(StatusCode::kTooLarge, "the reads have ended");
+    };
+    // Each read pins a block in its source's leader, so a sample sets the concurrency of the
+    // others.
+    const size_t sample_count =
+        is_limited || is_divisible ? std::min(indexes.size(), kSampledSourceCount) : 0;
+    Status status =
+        co_await RunInParallel(runtime_, sample_count, kSampledSourceCount, read_source);
+    if (status.ok()) {
+      const size_t concurrency =
+          size_bytes == 0 ? kMaxSourceReadCount
+                          : std::clamp<size_t>(kMaxSourceBytesInFlight * sample_count / size_bytes,
+                                               1, kMaxSourceReadCount);
+      status =
+          co_await RunInParallel(runtime_, indexes.size() - sample_count, concurrency, read_source);
+    }
+    if (may_keep()) {
+      co_return status;
+    }
+    for (const int index : indexes) {
+      input.copied_parts.erase(index);
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await HandleLargeRead(
+        preparation, size_bytes, exceeds_restore_limit() ? kMaxRestoredBytes : max_bytes,
+        deadline));
   }
   co_return Status();
 }

@@ -14,8 +14,8 @@
 
 namespace deed {
 
-// The snapshots of one node that run or wait for memory, in arrival order, by their estimated
-// bytes.
+// The snapshots and the other large copies of one node that run or wait for memory, in arrival
+// order, by their estimated bytes.
 using SnapshotQueue = std::list<uint64_t>;
 
 // What an operation acquires before its record can be appended: the parts that it copies from other
@@ -36,6 +36,11 @@ class Preparation {
   // Enters `queue` until this object is destroyed. Requires that it has not entered one.
   SnapshotQueue::iterator JoinQueue(std::shared_ptr<SnapshotQueue> queue, uint64_t size_bytes);
 
+  bool is_queued() const { return queue_ != nullptr; }
+
+  // Frees the blocks that it has read.
+  void ResetBlocks();
+
   // Returns what the operation needs before one record of this leader can execute it. With
   // kNothing, it sets `input.namespaces`, which the caller must release before it suspends or
   // appends. Requires that the session leads the home shard.
@@ -52,7 +57,8 @@ class Preparation {
   // The absent namespaces that only clones with `ignore_missing` read. They are not locked.
   std::vector<std::string> ignored_sources;
   PlannerInput input;
-  // Until its snapshots and properties have memory, or `input.exceeds_memory_limit` is set.
+  // Until its shards, drops, snapshots and properties have memory, or `input.exceeds_memory_limit`
+  // is set.
   bool needs_memory = false;
   ShardLeaderPointer blocking_shard;  // For kUnlock.
   std::unique_ptr<DistributedTransaction> transaction;
@@ -85,12 +91,21 @@ class OperationPreparer {
   Task<Status> WaitForUnlock(ShardLeaderPointer shard, TimePoint deadline);
 
  private:
+  Task<Status> ReadBlocks(Preparation& preparation, TimePoint deadline);
+  Task<Status> ReserveShardState(const Preparation& preparation, TimePoint deadline);
+  Task<Status> WaitInQueue(Preparation& preparation, uint64_t size_bytes, TimePoint deadline);
+  // Refuses the operation if it has read `size_bytes` of `max_bytes`, and otherwise waits in the
+  // queue. The caller has freed those bytes.
+  Task<Status> HandleLargeRead(Preparation& preparation, uint64_t size_bytes, uint64_t max_bytes,
+                               TimePoint deadline);
   Task<Status> ReserveProperties(Preparation& preparation, TimePoint deadline);
   Task<Status> ReserveSnapshots(Preparation& preparation, TimePoint deadline);
   Task<Result<uint64_t>> MeasureSnapshots(const Preparation& preparation, TimePoint deadline);
   Task<Status> SelectLockedSources(Preparation& preparation, TimePoint deadline);
   Task<Status> ConfirmAbsence(const std::vector<std::string>& namespace_names, TimePoint deadline);
   Task<Status> ReadCopiedParts(Preparation& preparation, TimePoint deadline);
+  Task<Status> ReadSources(Preparation& preparation, const std::vector<int>& indexes,
+                           TimePoint deadline);
   Task<Status> ReadSource(Preparation& preparation, int mutation_index, TimePoint deadline);
 
   const CommitTry::Dependencies& commit_;

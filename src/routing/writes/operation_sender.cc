@@ -7,6 +7,7 @@
 #include "catalog/queries.h"
 #include "format/shard_name.h"
 #include "routing/outcomes/outcome_fanout.h"
+#include "sharding/shard_caller.h"
 
 namespace deed {
 namespace {
@@ -136,6 +137,7 @@ Task<Result<pb::Reply>> OperationSender::CallLeader(Submission& submission, Time
       const TracedStageTimer<"operation.find_leader"> timer(runtime_, submission.trace);
       DEED_CO_RETURN_IF_ERROR(co_await WaitForSpaceIfUnloaded(
           runtime_, woken_shards_, directory_.bindings(), home, deadline));
+      DEED_CO_RETURN_IF_ERROR(co_await WaitForShardSpace(own_log_, directory_, home, deadline));
       DEED_CO_RETURN_IF_ERROR(
           co_await directory_.Establish(home, LeaderDirectory::Goal::kAnyLeader, deadline));
       woken_shards_.RecordAdoption(own_log_.Find(home));
