@@ -133,14 +133,16 @@ bool HasRetainedContent(const PartTable& table) {
   if (const PartPointer part = table.FindResident(kPropertiesPartName)) {
     ParseControlPart(*part, current);
   }
+  // A shard outside the current generation has no attributes, and learns of no later change (S141).
   const auto is_replaced = [&](const PartPointer& attributes) {
-    return attributes->name() != GetAttributesPartName(current);
+    return current.attributes().empty() || attributes->name() != GetAttributesPartName(current);
   };
   bool has_content = HasRetainedParts(table) ||
                      FindWithPrefix(table, kViewAttributesPrefix, is_replaced) != nullptr;
   VisitViews(table, [&](const PartPointer& /*part*/, const pb::View& view) {
     const pb::Properties& copy = GetViewProperties(view);
     has_content |= copy.has_version() && copy.change_count() != current.change_count();
+    has_content |= !copy.attributes().empty() && current.attributes().empty();
   });
   return has_content;
 }

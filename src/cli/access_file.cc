@@ -188,11 +188,17 @@ void ApplyRevocations(const std::string& path, AccessPolicy& previous) {
     return;
   }
   std::set<std::string> secrets = FindPossibleSecrets(*text);
+  std::set<std::string> names;
   for (const auto& [kind, entries] : *document) {
-    if ((kind != "tokens" && kind != "s3-keys") || !entries.is_table()) {
+    names.emplace(kind.str());  // A mistyped header revokes nothing.
+    if (!entries.is_table()) {
       continue;
     }
     for (const auto& [name, node] : *entries.as_table()) {
+      names.emplace(name.str());
+      if (kind != "tokens" && kind != "s3-keys") {
+        continue;
+      }
       secrets.insert(node.at_path("secret").value_or(std::string()));  // It may have escapes.
       if (AccessPolicy entry; AddEntry(kind, name, node, entry).ok()) {
         previous.UpdateScopes(entry);
@@ -200,6 +206,7 @@ void ApplyRevocations(const std::string& path, AccessPolicy& previous) {
     }
   }
   previous.RetainSecrets(secrets);
+  previous.RetainNames(names);
 }
 
 }  // namespace deed

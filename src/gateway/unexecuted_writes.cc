@@ -80,10 +80,31 @@ Task<Result<Outcome>> ConfirmCopy(const PoolClient& client, const Clone& clone) 
       {source->info.manifest_id, clone.attributes.value_or(source->attributes)});
 }
 
+// Every name is absent in a deleted or renamed bucket, so the bucket must outlast the resolve.
+Task<Result<Outcome>> ConfirmRemoval(const PoolClient& client,
+                                     const std::vector<Mutation>& removes) {
+  const std::string& bucket = std::get<Remove>(removes.front()).namespace_name;
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties before, co_await client.ReadProperties(bucket));
+  DEED_CO_ASSIGN_OR_RETURN(const bool are_absent, co_await client.AreNamesAbsent(removes));
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties after, co_await client.ReadProperties(bucket));
+  if (!are_absent || after.is_deleted() || before.is_deleted() ||
+      before.recreation_count() != after.recreation_count()) {
+    co_return MakeAmbiguousRetryError();
+  }
+  co_return Outcome{.kind = OutcomeKind::kCommitted};
+}
+
 }  // namespace
 
 Task<Result<std::optional<Outcome>>> FindFailedCondition(const PoolClient& client,
                                                          const std::vector<Mutation>& mutations) {
+  if (const auto* remove = std::get_if<Remove>(&mutations.front())) {
+    DEED_CO_ASSIGN_OR_RETURN(const pb::Properties bucket,
+                             co_await client.ReadProperties(remove->namespace_name));
+    if (bucket.is_deleted()) {
+      co_return std::optional(Outcome{.kind = OutcomeKind::kRefused, .reason = Reason::kNotFound});
+    }
+  }
   for (const ObjectCondition& condition : ListConditions(mutations)) {
     DEED_CO_ASSIGN_OR_RETURN(const auto object,
                              co_await client.FindPart(condition.bucket, condition.key));
@@ -111,11 +132,7 @@ Task<Result<Outcome>> ConfirmEffect(const PoolClient& client,
   if (const auto* clone = std::get_if<Clone>(&mutations.front())) {
     co_return co_await ConfirmCopy(client, *clone);
   }
-  DEED_CO_ASSIGN_OR_RETURN(const bool are_absent, co_await client.AreNamesAbsent(mutations));
-  if (!are_absent) {
-    co_return MakeAmbiguousRetryError();
-  }
-  co_return Outcome{.kind = OutcomeKind::kCommitted};
+  co_return co_await ConfirmRemoval(client, mutations);
 }
 
 }  // namespace deed

@@ -141,6 +141,12 @@ void AccessPolicy::RetainSecrets(const std::set<std::string>& secrets) {
                 [&](const auto& entry) { return !secrets.contains(entry.second.secret); });
 }
 
+void AccessPolicy::RetainNames(const std::set<std::string>& names) {
+  std::erase_if(scopes_by_digest_,
+                [&](const auto& entry) { return !names.contains(entry.second->name); });
+  std::erase_if(gateway_keys_, [&](const auto& entry) { return !names.contains(entry.first); });
+}
+
 void AccessPolicy::RetainCommonCredentials(const AccessPolicy& other) {
   std::erase_if(scopes_by_digest_, [&](const auto& entry) {
     return other.FindEqualToken(entry.first, *entry.second) == nullptr;

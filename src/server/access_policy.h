@@ -83,6 +83,8 @@ class AccessPolicy {
   // For a reload that has failed, and must still apply the revocations.
   // Removes the credentials whose secret is not among `secrets`.
   void RetainSecrets(const std::set<std::string>& secrets);
+  // Removes the credentials whose name is not among `names`.
+  void RetainNames(const std::set<std::string>& names);
   // Removes the credentials that `other` does not have with the same name and secret.
   void RetainCommonCredentials(const AccessPolicy& other);
   // Takes the scope of each credential that `other` has with the same name and secret.

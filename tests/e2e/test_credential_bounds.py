@@ -129,6 +129,17 @@ def test_failed_reload_still_revokes(scoped, error):
     )
 
 
+def test_failed_reload_revokes_a_renamed_entry(scoped):
+    scoped.load_entries({"old": WRITER, "kept": WRITER})
+    scoped.write_entries({"new": READER, "kept": WRITER})
+    text = scoped.access_path.read_text().replace("secret-of-new", "secret-of-old")
+    scoped.access_path.write_text(text + '\n[tokens.other]\nsecret = "other"\nwrit = [""]')
+    reload_node(scoped.admin, "api.failed_reloads")
+    TokenClient(scoped.node, "old").publish("t", "part", {"f": b"1"}).expect(401)
+    scoped.create_bucket_client("old", "t").request("PUT", "key").expect(403)
+    TokenClient(scoped.node, "kept").publish("t", "part", {"f": b"1"}).expect(200)
+
+
 def test_view_id_creates_no_namespace_and_no_shard(scoped):
     scoped.load_entries({"reader": READER})
     scoped.admin.publish("events", "part", {"f": b"1"}).expect(200)

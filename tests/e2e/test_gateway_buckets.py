@@ -4,6 +4,7 @@ import email.utils
 import itertools
 import json
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -267,3 +268,14 @@ def test_delete_beside_a_rename_is_executed_or_refused(start_cluster):
         list(results)
     assert set(statuses.values()) <= {204, 404}
     assert cluster.nodes[0].list_names("renamed") == [key for key in keys if statuses[key] == 404]
+
+
+@pytest.mark.parametrize("try_numbers", [(1, 2, 3), (1, 1)])
+def test_colliding_delete_is_not_acknowledged_in_a_renamed_bucket(cluster, bucket, try_numbers):
+    bucket.put("key")
+    rename = {"type": "rename_namespace", "namespace": bucket.bucket}
+    cluster.nodes[0].commit(rename | {"to_namespace": f"{bucket.bucket}-new"}).expect(200)
+    headers = {"amz-sdk-invocation-id": str(uuid.uuid4()), "User-Agent": "aws-sdk-cpp/1.11"}
+    for number in try_numbers:
+        headers["amz-sdk-request"] = f"attempt={number}; max=3"
+        assert get_error(bucket.request("DELETE", "key", headers=headers)) == "404 NoSuchBucket"

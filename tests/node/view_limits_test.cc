@@ -38,6 +38,15 @@ class ViewLimitsTest : public testing::Test {
     });
   }
 
+  void ExpectErased(std::string_view text) {
+    ASSERT_TRUE(
+        node_->Run(node_->core().EraseGarbage(0s, node_->runtime().GetTime() + 10min)).ok());
+    const ObjectTable& objects = cluster_.server().objects();
+    for (const std::string& key : objects.ListKeys()) {
+      EXPECT_FALSE(std::string(objects.Get(key)->body).contains(text)) << key;
+    }
+  }
+
   sim::Cluster cluster_;
   sim::SimNode* node_ = &cluster_.StartNode("node");
 };
@@ -90,11 +99,27 @@ TEST_F(ViewLimitsTest, ErasureEndsAViewThatKeepsOnlyAReplacedSchema) {
   SetSchema("secret schema");
   ASSERT_TRUE(OpenView("t").ok());
   SetSchema("new schema");
-  ASSERT_TRUE(node_->Run(node_->core().EraseGarbage(0s, node_->runtime().GetTime() + 10min)).ok());
-  const ObjectTable& objects = cluster_.server().objects();
-  for (const std::string& key : objects.ListKeys()) {
-    EXPECT_FALSE(std::string(objects.Get(key)->body).contains("secret schema")) << key;
+  ExpectErased("secret schema");
+  EXPECT_EQ(CountCopies("secret schema"), 0);
+}
+
+TEST_F(ViewLimitsTest, ErasureEndsAViewOfTheSchemaInAFormerShard) {
+  cluster_.CloseNode(*node_);
+  cluster_.default_config().options.max_shard_count = 2;
+  cluster_.default_config().options.split_load = 50;
+  node_ = &cluster_.StartNode("node");
+  cluster_.StartNode("peer");
+  SetSchema("secret schema");
+  ASSERT_TRUE(OpenView("t").ok());
+  {
+    const BackgroundLoad load(*node_, "t");
+    for (int count = 0; count < 1000 && cluster_.GetCounters()["shard.splits"] == 0; ++count) {
+      cluster_.scheduler().RunFor(50ms);
+    }
   }
+  ASSERT_GT(cluster_.GetCounters()["shard.splits"], 0);
+  SetSchema("new schema");
+  ExpectErased("secret schema");
   EXPECT_EQ(CountCopies("secret schema"), 0);
 }
 
