@@ -38,6 +38,9 @@ Task<Result<T>> InterceptedStore::Intercept(RequestInfo info, Task<Result<T>> re
       event.body_bytes = 0;
       if constexpr (std::is_same_v<T, GetReply>) {
         event.body_bytes = reply->ok() ? (*reply)->body.size() : 0;
+        if (reply->ok() && (*reply)->store_time_ms) {
+          *(*reply)->store_time_ms += clock_error_ / 1ms;
+        }
       }
     }
     runtime_.ChargeCpu(&CpuCosts::store_request, event.body_bytes);

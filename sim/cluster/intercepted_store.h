@@ -50,6 +50,9 @@ class InterceptedStore final : public ObjectStore {
 
   void SetInterceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
 
+  // Adds `error` to the time that the store's replies state.
+  void SetClockError(Duration error) { clock_error_ = error; }
+
   // Of the requests that have a connection.
   size_t in_flight_count() const { return in_flight_count_; }
 
@@ -89,6 +92,7 @@ class InterceptedStore final : public ObjectStore {
   Semaphore log_connections_;
   size_t in_flight_count_ = 0;
   Interceptor interceptor_;
+  Duration clock_error_{};
 };
 
 }  // namespace deed::sim

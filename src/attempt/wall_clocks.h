@@ -1,9 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <cstdlib>
 #include <optional>
+#include <utility>
 
 #include "base/errors.h"
 #include "runtime/runtime.h"
@@ -17,11 +19,22 @@ class WallClocks {
   // A reply's time is rounded down to a second, and some servers reuse it for another second.
   static constexpr int64_t kMaxLagMs = 2000;
 
+  // A step of the store's clock ahead of the monotonic clock. If this machine was paused with its
+  // clocks, the times that the node has taken since `start_time` are too early.
+  struct Jump {
+    TimePoint start_time;
+    uint64_t min_time_ms;  // The corrected time at `start_time`.
+  };
+
   explicit WallClocks(Runtime& runtime) : runtime_(runtime) {}
 
   // `time_ms` is from a reply that has just arrived, to a request that was sent at `request_time`.
   void RecordStoreTime(uint64_t time_ms, TimePoint request_time) {
-    store_reading_ = {time_ms, runtime_.GetTime()};
+    if (store_reading_ && time_ms > GetMaxStoreTimeMs() && !jump_) {
+      const TimePoint start_time = store_reading_->request_time;
+      jump_ = {start_time, GetCorrectedTimeMs() - (runtime_.GetTime() - start_time) / 1ms};
+    }
+    store_reading_ = {time_ms, request_time, runtime_.GetTime()};
     const OffsetRange range{static_cast<int64_t>(time_ms) - ToMs(runtime_.GetTime()) - 1,
                             static_cast<int64_t>(time_ms) - ToMs(request_time) + kMaxLagMs};
     UpdateStoreOffset(range);
@@ -52,12 +65,43 @@ class WallClocks {
                      own_time_ms, corrected_time_ms);
   }
 
+  // Returns the time of a clock that contradicts GetCorrectedTimeMs, and may be the right one.
+  std::optional<uint64_t> FindDisputingTimeMs() const {
+    if (first_lead_time_) {
+      return GetStoreTimeMs() + kMaxLagMs / 2;
+    }
+    return CheckAgreement().ok() ? std::nullopt : std::optional(runtime_.GetWallTimeMs());
+  }
+
+  // Bounds of the true time that hold if either clock is right.
+  uint64_t GetLowerBoundMs() const { return std::min(GetMinTimeMs(), GetCorrectedTimeMs()); }
+  uint64_t GetUpperBoundMs() const {
+    return std::max(runtime_.GetWallTimeMs(), GetMaxStoreTimeMs());
+  }
+
+  // Returns this node's clock, unless that is behind the store's. Any thread may call it.
+  uint64_t GetIdTimeMs() const {
+    return std::max(static_cast<int64_t>(runtime_.GetWallTimeMs()),
+                    ToMs(runtime_.GetTime()) + std::atomic_ref(min_store_offset_ms_).load());
+  }
+
+  // Returns the first jump since the previous call.
+  std::optional<Jump> TakeJump() { return std::exchange(jump_, std::nullopt); }
+  bool has_jump() const { return jump_.has_value(); }
+  // No later jump starts before this time.
+  TimePoint GetVerificationTime() const {
+    return store_reading_ ? store_reading_->request_time : runtime_.GetTime();
+  }
+
   uint64_t GetMinTimeMs() const { return std::min(runtime_.GetWallTimeMs(), GetStoreTimeMs()); }
   uint64_t GetMaxTimeMs() const { return std::max(runtime_.GetWallTimeMs(), GetStoreTimeMs()); }
 
  private:
+  static constexpr Duration kMinLeadDuration = 2s;
+
   struct Reading {
     uint64_t time_ms;
+    TimePoint request_time;
     TimePoint arrival_time;
   };
 
@@ -81,14 +125,23 @@ class WallClocks {
       // This node's clock decides. If it agrees with neither, the reply must persist.
       const int64_t own_ms = static_cast<int64_t>(runtime_.GetWallTimeMs()) - ToMs(now);
       const OffsetRange own{own_ms, own_ms};
-      if (own.IsNear(known) || (!own.IsNear(reply) && now - confirmation_time_ < 1min)) {
+      // A pause of this machine may have stopped both of its clocks, so they cannot refute a reply
+      // that is ahead. Only a reply of another store machine can.
+      first_lead_time_ = reply.min_ms > known.max_ms ? std::optional(first_lead_time_.value_or(now))
+                                                     : std::nullopt;
+      const bool has_persisted = first_lead_time_
+                                     ? now - *first_lead_time_ >= kMinLeadDuration
+                                     : !own.IsNear(known) && now - confirmation_time_ >= 1min;
+      if (!has_persisted && (own.IsNear(known) || !own.IsNear(reply))) {
         return;
       }
     }
     const OffsetRange common{std::max(known.min_ms, reply.min_ms),
                              std::min(known.max_ms, reply.max_ms)};
     store_offset_ = common.min_ms <= common.max_ms ? common : reply;
+    std::atomic_ref(min_store_offset_ms_).store(store_offset_->min_ms);
     confirmation_time_ = now;
+    first_lead_time_.reset();
   }
 
   static int64_t ToMs(TimePoint time) { return time.time_since_epoch() / 1ms; }
@@ -99,10 +152,20 @@ class WallClocks {
                : runtime_.GetWallTimeMs();
   }
 
+  uint64_t GetMaxStoreTimeMs() const {
+    return store_offset_ ? std::max<uint64_t>(GetStoreTimeMs() + kMaxLagMs,
+                                              ToMs(runtime_.GetTime()) + store_offset_->max_ms)
+                         : runtime_.GetWallTimeMs();
+  }
+
   Runtime& runtime_;
   std::optional<Reading> store_reading_;
   std::optional<OffsetRange> store_offset_;
   TimePoint confirmation_time_;  // Of the latest reply that `store_offset_` includes.
+  mutable int64_t min_store_offset_ms_ = INT64_MIN / 2;  // That of `store_offset_`, for any thread.
+  // Set while all replies since this time have been far ahead of `store_offset_`.
+  std::optional<TimePoint> first_lead_time_;
+  std::optional<Jump> jump_;
 };
 
 }  // namespace deed

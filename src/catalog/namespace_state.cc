@@ -257,6 +257,9 @@ void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
       timeline_.RecordFutureTime(header.transaction_time_ms());
     }
   }
+  if (header.last_index() == 0 && header.own_time_ms() > 0) {
+    timeline_.RecordDispute(last_index_, header.time_ms(), header.own_time_ms());
+  }
   if (IsVisibleChange(header)) {
     change_index_.AddChange(header.last_index(), header.time_ms(), slot.log_id(), slot.sequence());
   }

@@ -120,6 +120,7 @@ PartFields SerializedPart::GetFields() const {
   fields.attributes = reader.ReadRepeated(pb::Part::kAttributesFieldNumber);
   fields.ttl_ms = reader.ReadInteger(pb::Part::kTtlMsFieldNumber);
   fields.sequence = reader.ReadInteger(pb::Part::kSequenceFieldNumber);
+  fields.ttl_delay_ms = reader.ReadInteger(pb::Part::kTtlDelayMsFieldNumber);
   return fields;
 }
 
@@ -150,6 +151,7 @@ PartPointer SerializePart(const PartFields& fields) {
   std::string tail;
   AppendInteger(pb::Part::kTtlMsFieldNumber, fields.ttl_ms, tail);
   AppendInteger(pb::Part::kSequenceFieldNumber, fields.sequence, tail);
+  AppendInteger(pb::Part::kTtlDelayMsFieldNumber, fields.ttl_delay_ms, tail);
   const ContentFields& content = fields.content;
   SerializedPart* serialized =
       SerializedPart::Allocate(head.size() + content.files.size() + content.spans.size() +

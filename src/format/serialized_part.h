@@ -38,7 +38,13 @@ struct PartFields {
   // Returns the first position of its shard that has the part (S15).
   uint64_t GetBoundIndex() const { return bound_index == 0 ? index : bound_index; }
   // Returns UINT64_MAX for a part without a TTL.
-  uint64_t GetExpiryTimeMs() const { return ttl_ms == 0 ? UINT64_MAX : commit_time_ms + ttl_ms; }
+  uint64_t GetExpiryTimeMs() const {
+    return ttl_ms == 0 ? UINT64_MAX : commit_time_ms + ttl_delay_ms + ttl_ms;
+  }
+  // Lets the TTL count from `time_ms`, or from the commit time if that is later.
+  void StartTtl(uint64_t time_ms) {
+    ttl_delay_ms = time_ms > commit_time_ms ? time_ms - commit_time_ms : 0;
+  }
   uint64_t GetSequence() const { return sequence == 0 ? index : sequence; }
 
   std::string_view name;
@@ -53,6 +59,7 @@ struct PartFields {
   std::string_view attributes;  // Serialized with their tags.
   uint64_t ttl_ms = 0;
   uint64_t sequence = 0;
+  uint64_t ttl_delay_ms = 0;
 };
 
 class SerializedPart;

@@ -132,7 +132,7 @@ Task<Status> UploadExpirer::AddIfIdle(IdleUpload upload, std::vector<IdleUpload>
 }
 
 bool UploadExpirer::IsExpired(uint64_t write_time_ms) {
-  return write_time_ms + expiry_.count() <= clocks_.GetCorrectedTimeMs();
+  return write_time_ms + expiry_.count() <= clocks_.GetLowerBoundMs();
 }
 
 }  // namespace deed

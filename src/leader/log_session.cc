@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "base/names.h"
 #include "catalog/file_list.h"
+#include "catalog/internal_parts.h"
 #include "catalog/lookup.h"
 #include "catalog/queries.h"
 #include "catalog/run_inheritance.h"
@@ -28,8 +29,15 @@ void AddClockState(const PoolAccess& pool, const RetentionClock& clock, const Sh
     header.set_clock_step_time_ms(clock.step_time_ms());  // S91
   }
   // S83. Whichever clock is wrong, the transaction is not earlier than the previous one.
-  if (!pool.clocks.CheckAgreement().ok()) {
-    header.set_own_time_ms(std::max(pool.runtime.GetWallTimeMs(), timeline.GetLastTimeMs()));
+  if (const std::optional<uint64_t> time_ms = pool.clocks.FindDisputingTimeMs()) {
+    header.set_own_time_ms(std::max(*time_ms, timeline.GetLastTimeMs()));
+  }
+}
+
+// S143: the part is not younger than its arrival, whatever the clock that has stamped it.
+void StartTimerOfEarlierPart(const PoolAccess& pool, const PartFields& part, ShardLeader& shard) {
+  if (part.GetExpiryTimeMs() > pool.clocks.GetLowerBoundMs() + part.ttl_ms) {
+    shard.ttl_timers().StartTimer(part, pool.runtime.GetRawTime());
   }
 }
 
@@ -82,6 +90,12 @@ void LogSession::Adopt(ShardReplica replica, uint64_t term) {
   DEED_CHECK(shards_.emplace(shard->id(), shard).second);
   erasure_.RecordAdoption(*shard, min_epoch_);
   shard->views().table().Load(shard->state().part_table(), now, pool_.clocks.GetMinTimeMs());
+  shard->ttl_timers().ShareLimit(ttl_timer_bytes_);
+  for (const auto& [time_ms, name] : shard->state().expiry_index().entries()) {
+    if (const PartPointer part = shard->state().part_table().FindResident(name)) {
+      StartTimerOfEarlierPart(pool_, part->GetFields(), *shard);
+    }
+  }
   StartMaintenance(*shard);
   RecordActivity(shard);
 }
@@ -183,12 +197,36 @@ void LogSession::AppendChange(Change& change, LogWriter::ChangeVisitor visit) {
     change.header.set_is_isolated(shard.gate().fence().IsIsolated(shard.state()));
   }
   if (IsVisibleChange(change.header)) {
-    AddClockState(pool_, retention_, *shards_.at(ShardId(change.header.namespace_name())),
-                  change.header);
+    ShardLeader& shard = *shards_.at(ShardId(change.header.namespace_name()));
+    AddClockState(pool_, retention_, shard, change.header);
+    StartTtls(shard, change);
   }
   erasure_.PrepareChange(*shards_.at(ShardId(change.header.namespace_name())), min_epoch_,
                          retention_, change);
   writer_.AppendChange(change, visit);
+}
+
+// S143: the commit time rests on one clock, so a TTL counts from a bound of both.
+void LogSession::StartTtls(ShardLeader& shard, Change& change) {
+  TtlTimers& timers = shard.ttl_timers();
+  for (const PartPointer& part : change.removed) {
+    timers.StopTimer(part->name());
+  }
+  for (PartPointer& part : change.added) {
+    PartFields fields = part->GetFields();
+    if (fields.ttl_ms == 0 || IsInternalName(fields.name) ||
+        IsInternalNamespace(shard.namespace_name())) {
+      continue;
+    }
+    if (change.header.is_move() || change.header.is_transfer()) {
+      StartTimerOfEarlierPart(pool_, fields, shard);
+      continue;
+    }
+    timers.StartTimer(fields, runtime_.GetRawTime());
+    timers.RecordBinding(fields.name, runtime_.GetTime());
+    fields.StartTtl(pool_.clocks.GetUpperBoundMs());
+    part = SerializePart(fields);
+  }
 }
 
 // Appends the view of a drop (S67), and the copies of the parts that views contain (S65).

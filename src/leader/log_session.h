@@ -145,6 +145,7 @@ class LogSession {
   const LeaderTuning& tuning() const { return tuning_; }
   LogId log() const { return writer_.log(); }
   LogWriter& writer() { return writer_; }
+  PoolAccess& pool() { return pool_; }
   RetentionClock& retention() { return retention_; }
   ErasureProgress& erasure() { return erasure_; }
   HeadMonitor& head() { return head_; }
@@ -156,6 +157,7 @@ class LogSession {
   uint64_t AppendRecord(Record& record, LogWriter::ChangeVisitor visit);
   void AppendChange(Change& change, LogWriter::ChangeVisitor visit);
   void AppendRetention(const Change& change);
+  void StartTtls(ShardLeader& shard, Change& change);
   void ApplyChange(const Change& change, const pb::Slot& slot);
   void CompleteSlot(const pb::Slot& slot);
   void StartMaintenance(const ShardLeader& shard);
@@ -191,6 +193,7 @@ class LogSession {
   std::set<ShardId> purged_shards_;
   std::set<ShardId> viewed_shards_;
   std::set<ShardId> expiring_shards_;
+  const std::shared_ptr<size_t> ttl_timer_bytes_ = std::make_shared<size_t>();  // Of all shards.
   std::set<ShardId> catalog_shards_;
   std::map<TermKey, ShardLeaderPointer> edited_terms_;
   size_t flushable_bytes_ = 0;

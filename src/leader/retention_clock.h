@@ -20,6 +20,7 @@ class RetentionClock {
                  const CollectorOptions& options)
       : runtime_(runtime),
         clocks_(clocks),
+        is_server_(mode == NodeMode::kServer),
         own_retention_(options.retention),
         undo_period_(options.undo_period),
         follows_pool_undo_period_(mode != NodeMode::kServer &&
@@ -74,6 +75,7 @@ class RetentionClock {
     undo_period_ = follows_pool_undo_period_ ? period : undo_period_;
   }
 
+  bool is_server() const { return is_server_; }
   std::chrono::milliseconds own_retention() const { return own_retention_; }
   std::chrono::milliseconds GetUndoPeriod() const { return undo_period_; }
 
@@ -97,6 +99,7 @@ class RetentionClock {
 
   Runtime& runtime_;
   const WallClocks& clocks_;
+  const bool is_server_;
   const std::chrono::milliseconds own_retention_;
   std::chrono::milliseconds undo_period_;
   const bool follows_pool_undo_period_;

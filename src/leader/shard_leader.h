@@ -16,6 +16,7 @@
 #include "leader/recent_removals.h"
 #include "leader/retention_clock.h"
 #include "leader/shard_views.h"
+#include "leader/ttl_timers.h"
 #include "leader/unproven_edits.h"
 #include "leader/write_gate.h"
 #include "replica/shard_replica.h"
@@ -126,6 +127,8 @@ class ShardLeader {
   ClaimLease& claim_lease() { return claim_lease_; }
   const ClaimLease& claim_lease() const { return claim_lease_; }
   ConditionTimes& condition_times() { return condition_times_; }
+  TtlTimers& ttl_timers() { return ttl_timers_; }
+  const TtlTimers& ttl_timers() const { return ttl_timers_; }
   WriteGate& gate() { return gate_; }
   ShardViews& views() { return views_; }
   const ShardViews& views() const { return views_; }
@@ -168,6 +171,7 @@ class ShardLeader {
   ClaimLease claim_lease_{state()};
   ConditionTimes condition_times_{std::max(adopted_time_ms_, adoption_timestamp_ms_)};
   std::set<uint64_t> active_try_ids_;
+  TtlTimers ttl_timers_;
   LoadMeter load_;
   CatalogWork catalog_work_;
   std::optional<uint64_t> verification_epoch_;

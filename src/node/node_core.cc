@@ -16,6 +16,7 @@
 #include "leader/part_expirer.h"
 #include "node/deleted_namespaces.h"
 #include "node/node_components.h"
+#include "placement/expiry_handover.h"
 #include "placement/fleet.h"
 #include "pool/namespace_listing.h"
 #include "pool/pool_upgrade.h"
@@ -196,7 +197,6 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
     co_await components_->placement_service.Start();
     components_->resharding.Spawn(components_->cut_publisher.Run());
     components_->resharding.Spawn(components_->clock_monitor.Run());
-    components_->resharding.Spawn(ExpireParts(components_->pool, components_->own_log));
   }
   if (options.mode == NodeMode::kServer && options.collector.is_enabled) {
     components_->collector = components_->CreateCollector();
@@ -205,6 +205,11 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   if (options.mode != NodeMode::kReadOnly) {
     NodeComponents& node = *components_;
     node.resharding.Spawn(node.resharder.Run());
+    node.resharding.Spawn(ExpireParts(node.pool, node.own_log));
+    if (options.mode != NodeMode::kServer) {
+      node.resharding.Spawn(HandOverExpiringShards(node.pool, node.settings.member_shard_count(),
+                                                   node.identity, node.own_log, node.peers));
+    }
     RepackTuning tuning = node.tuning.repack;
     tuning.saves_space = node.collector != nullptr;
     node.repacker.Spawn(RunRepacker(node.pool, tuning, options.collector, node.own_log, node.epochs,

@@ -18,6 +18,7 @@
 #include "catalog/version.h"
 #include "format/shard_name.h"
 #include "leader/catalog_maintainer.h"
+#include "leader/part_expirer.h"
 #include "leader/view_service.h"
 #include "runtime/combinators.h"
 #include "sharding/resolution.h"
@@ -195,6 +196,18 @@ class Participant {
     const auto excludes = [&](const TableLock& other) {
       return lock.mode() == pb::ShardRequest::NAMES || other.mode != pb::ShardRequest::NAMES;
     };
+    // S143: a due part gets no further lock, since overlapping shared ones would keep it forever.
+    while (lock.mode() == pb::ShardRequest::NAMES && MayHaveDueParts(session_, *shard_)) {
+      DEED_CO_ASSIGN_OR_RETURN(const bool are_removed,
+                               co_await RemoveDueParts(session_, shard_, lock.scope(), deadline_));
+      if (are_removed) {
+        break;
+      }
+      if (!lock.waits()) {
+        co_return 0;
+      }
+      DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
+    }
     // A try that may wait queues behind shared locks, so that new ones cannot starve it.
     NamespaceFence& fence = shard_->gate().fence();
     while ((!lock.is_within_namespace() && fence.IsActive(runtime_.GetTime())) ||

@@ -237,10 +237,10 @@ uint64_t ComputeResolvedLogId(const NamespaceState& state, uint64_t try_id) {
   return ParseBigEndian(ViewBytes(ComputeSha256(input)).substr(0, sizeof(uint64_t)));
 }
 
-// S142: returns the tries in the order of their indexes, without those that must follow an intent
-// outside `try_ids`.
+// S142: returns the tries in the order of their indexes, with `keeps_key_order` without those that
+// must follow an intent outside `try_ids`.
 std::vector<uint64_t> OrderResolutions(const std::string& shard_name, const NamespaceState& state,
-                                       const std::set<uint64_t>& try_ids) {
+                                       const std::set<uint64_t>& try_ids, bool keeps_key_order) {
   if (try_ids.empty()) {
     return {};
   }
@@ -254,7 +254,7 @@ std::vector<uint64_t> OrderResolutions(const std::string& shard_name, const Name
   }
   std::vector<uint64_t> ordered_ids;
   for (const auto& [index, intent] : intents) {
-    if (!control.key_reservations().HasEarlierIntent(*intent)) {
+    if (!keeps_key_order || !control.key_reservations().HasEarlierIntent(*intent)) {
       control.key_reservations().Erase(*intent);
       ordered_ids.push_back(intent->try_id());
     }
@@ -322,9 +322,10 @@ std::vector<Change> PlanResolution(const ResolutionInput& input) {
 Result<std::optional<ResolvedState>> ResolveInMemory(const std::string& shard_name,
                                                      const NamespaceState& state,
                                                      const std::set<uint64_t>& try_ids,
+                                                     bool keeps_key_order,
                                                      const std::shared_ptr<BlockSet>& blocks) {
   std::optional<ResolvedState> resolved;
-  for (const uint64_t try_id : OrderResolutions(shard_name, state, try_ids)) {
+  for (const uint64_t try_id : OrderResolutions(shard_name, state, try_ids, keeps_key_order)) {
     const PartPointer intent_part = state.FindPart(GetTryPartName(kIntentPrefix, try_id));
     if (intent_part == nullptr) {
       continue;

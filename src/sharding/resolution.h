@@ -39,9 +39,11 @@ struct ResolvedState {
 
 // Returns a copy of `state` in which the committed `try_ids` are resolved, or nullopt if
 // it has none of their intents. No leader has the positions that this adds, nor their history.
+// With `keeps_key_order`, it omits a try that must follow an intent outside `try_ids` (S142).
 Result<std::optional<ResolvedState>> ResolveInMemory(const std::string& shard_name,
                                                      const NamespaceState& state,
                                                      const std::set<uint64_t>& try_ids,
+                                                     bool keeps_key_order,
                                                      const std::shared_ptr<BlockSet>& blocks);
 
 }  // namespace deed

@@ -237,9 +237,14 @@ TEST(WallClocksTest, TheClockThatStepsIsIgnored) {
   };
   record_reply(-1min);  // Without an earlier reply, the store is trusted.
   EXPECT_EQ(record_reply(0s), 0);
-  for (int count = 0; count < 100; ++count) {
-    EXPECT_EQ(record_reply(count < 50 ? -1min : 1min), 0);
+  for (int count = 0; count < 100; ++count) {  // At last one of two store machines is ahead.
+    EXPECT_EQ(record_reply(count < 50 ? -1min : count % 2 * 1min), 0);
+    EXPECT_EQ(clocks.FindDisputingTimeMs().has_value(), count >= 50 && count % 2 == 1);
   }
+  // A lead of all replies is what a pause of this machine and its clocks looks like.
+  EXPECT_NEAR(record_reply(1min), 60'000, WallClocks::kMaxLagMs);
+  EXPECT_TRUE(clocks.FindDisputingTimeMs());
+  EXPECT_EQ(record_reply(0s), 0);
   runtime.ShiftWallClock(10min);
   EXPECT_NEAR(record_reply(0s), 0, WallClocks::kMaxLagMs);
   EXPECT_NEAR(record_reply(-1min), 0, WallClocks::kMaxLagMs);

@@ -47,6 +47,13 @@ std::optional<pb::Reply> InterceptRead(const NamespaceState& state, const pb::Re
   return ShardControl(request.namespace_name(), state).InterceptRead(request, state);
 }
 
+// S143: a working leader would have removed such a part.
+bool HasOverduePart(const ShardId& id, const NamespaceState& state, const WallClocks& clocks) {
+  const ExpiryIndex::Entries& entries = state.expiry_index().entries();
+  return !entries.empty() && !IsInternalNamespace(id.namespace_name()) &&
+         entries.begin()->first + WallClocks::kMaxLagMs <= clocks.GetLowerBoundMs();
+}
+
 }  // namespace
 
 NamespaceReader::NamespaceReader(PoolAccess& pool, const NodeIdentity& identity,
@@ -323,8 +330,9 @@ Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
   const std::shared_ptr<ReplicaLoader> loader = GetLoader(id);
   DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
   // A server adopts a namespace that has no leader, so that later reads are fast again.
-  if (identity_.mode == NodeMode::kServer && loader->binding().exists() && loader->IsTermEnded() &&
-      !IsUnloaded(loader->binding().value)) {
+  if (identity_.mode == NodeMode::kServer && loader->binding().exists() &&
+      ((loader->IsTermEnded() && !IsUnloaded(loader->binding().value)) ||
+       HasOverduePart(id, loader->state(), pool_.clocks))) {
     directory_.EstablishInBackground(id);
   }
   const auto blocks = std::make_shared<BlockSet>(&catalog_reader_.cache());
@@ -350,12 +358,13 @@ Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
 Result<std::optional<pb::Reply>> NamespaceReader::QueryState(
     const NamespaceState& stored, const pb::Request& request,
     const std::shared_ptr<BlockSet>& blocks) {
-  // S42. The stored state still has the manifest of a version that such a try replaces.
+  // S42. The stored state still has the manifest of a version that such a try replaces. The read
+  // of one name shows no order of sequences.
   DEED_ASSIGN_OR_RETURN(
       const std::optional<ResolvedState> resolved,
       ResolveInMemory(request.namespace_name(), stored,
                       {request.committed_try_ids().begin(), request.committed_try_ids().end()},
-                      blocks));
+                      /*keeps_key_order=*/!request.has_resolve(), blocks));
   if (resolved && request.resolve().has_version() &&
       FindCurrentPart(stored, request.resolve(), *blocks) != nullptr) {
     return std::optional(AnswerQuery(stored, request, /*min_removal_time_ms=*/0, *blocks));
@@ -367,6 +376,13 @@ Result<std::optional<pb::Reply>> NamespaceReader::QueryState(
     directory_.EstablishInBackground(ShardId(request.namespace_name()));
   }
   const NamespaceState& state = resolved ? resolved->state : stored;
+  // S142: only a leader ends the earlier intent that a decided try must follow.
+  if (identity_.mode != NodeMode::kReadOnly &&
+      std::ranges::any_of(request.committed_try_ids(), [&](uint64_t try_id) {
+        return state.FindPart(GetTryPartName(kIntentPrefix, try_id)) != nullptr;
+      })) {
+    directory_.EstablishInBackground(ShardId(request.namespace_name()));
+  }
   if (std::optional<pb::Reply> reply = InterceptRead(state, request)) {
     if (request.has_cut() && resolved && !resolved->resolution.try_ids().empty()) {
       *reply->mutable_shard()->mutable_memory_resolution() = resolved->resolution;

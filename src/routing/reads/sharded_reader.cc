@@ -35,6 +35,14 @@ Status MakeTimeoutError(std::string_view namespace_name) {
                    QuoteText(namespace_name));
 }
 
+// S142: a read-only node gives no shard a leader.
+Status MakeUnappliedTransactionError(std::string_view namespace_name) {
+  return MakeError(StatusCode::kUnavailable,
+                   "timeout while namespace {} has a committed transaction that no leader has "
+                   "applied; after a crash, start a server and read the namespace through it",
+                   QuoteText(namespace_name));
+}
+
 bool IsOk(const pb::Reply& reply) { return reply.code() == pb::Reply::OK; }
 
 // Returns nullopt if no reply has a part.
@@ -259,8 +267,12 @@ Task<Status> ShardedReader::WaitForResolution(std::string shard_name, uint64_t t
 
 Task<Result<pb::Reply>> ShardedReader::QueryShard(pb::Request request, TimePoint deadline) {
   Backoff backoff(runtime_, 1ms, 200ms);
-  while (true) {
-    DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await reader_.Query(request, deadline));
+  for (bool has_waited = false;;) {
+    Result<pb::Reply> result = co_await reader_.Query(request, deadline);
+    if (!result.ok() && has_waited && runtime_.GetTime() >= deadline) {
+      co_return MakeUnappliedTransactionError(GetNamespaceOfShard(request.namespace_name()));
+    }
+    DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, std::move(result));
     if (reply.code() == pb::Reply::WRONG_SHARD) {
       maps_.Update(GetNamespaceOfShard(request.namespace_name()), reply.shard().map());
     }
@@ -271,8 +283,9 @@ Task<Result<pb::Reply>> ShardedReader::QueryShard(pb::Request request, TimePoint
     const pb::Intent& intent = reply.shard().intents(0);
     if (std::ranges::count(request.committed_try_ids(), intent.try_id()) > 0) {
       if (!co_await backoff.Wait(deadline)) {  // For the leader's resolution.
-        co_return MakeTimeoutError(GetNamespaceOfShard(request.namespace_name()));
+        co_return MakeUnappliedTransactionError(GetNamespaceOfShard(request.namespace_name()));
       }
+      has_waited = true;
       continue;
     }
     // S42: if the shard still has the intent afterwards, the home had not forgotten a decision.
@@ -299,8 +312,11 @@ Task<Result<pb::RevisionToken>> ShardedReader::FindCut(std::string namespace_nam
   Backoff backoff(runtime_, 1ms, 200ms);
   CutSearch search{std::move(namespace_name), runtime_.GetTime(), std::move(collect)};
   do {
-    DEED_CO_ASSIGN_OR_RETURN(std::optional<pb::RevisionToken> cut,
-                             co_await TryCut(search, deadline));
+    Result<std::optional<pb::RevisionToken>> result = co_await TryCut(search, deadline);
+    if (!result.ok() && !search.unresolved_try_ids.empty() && runtime_.GetTime() >= deadline) {
+      break;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(std::optional<pb::RevisionToken> cut, std::move(result));
     if (cut) {
       runtime_.Count<"shard.cuts">();
       co_return *std::move(cut);
@@ -308,7 +324,9 @@ Task<Result<pb::RevisionToken>> ShardedReader::FindCut(std::string namespace_nam
     runtime_.Count<"shard.repeated_cuts">();
     search.lease_factor = std::min(2 * search.lease_factor, kMaxLeaseFactor);
   } while (co_await backoff.Wait(deadline));
-  co_return MakeTimeoutError(search.namespace_name);
+  co_return search.unresolved_try_ids.empty()
+      ? MakeTimeoutError(search.namespace_name)
+      : MakeUnappliedTransactionError(search.namespace_name);
 }
 
 Task<Result<std::optional<pb::RevisionToken>>> ShardedReader::TryCutForPublication(

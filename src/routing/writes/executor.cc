@@ -6,10 +6,12 @@
 #include "catalog/planner.h"
 #include "catalog/queries.h"
 #include "format/shard_name.h"
+#include "leader/part_expirer.h"
 #include "routing/claims/early_claims.h"
 #include "routing/clocks/clock_monitor.h"
 #include "routing/writes/operation_encoding.h"
 #include "sharding/participant.h"
+#include "sharding/transaction_plan.h"
 
 namespace deed {
 namespace {
@@ -53,6 +55,21 @@ void AddNewerMap(const pb::ShardMap& map, const pb::Request& request, pb::Reply&
   if (GetCurrentGeneration(map) > request.generation()) {
     *reply.mutable_shard()->mutable_map() = map;
   }
+}
+
+// S143: a leader that has just adopted a shard has not removed its due parts yet.
+Task<Status> RemoveDuePartsOfOperation(Preparation& preparation, TimePoint deadline) {
+  LogSession& session = *preparation.session;
+  for (const std::string& name : preparation.locked_names) {
+    const ShardLeaderPointer shard =
+        session.Find(name == preparation.input.home ? preparation.home_id : ShardId(name));
+    if (shard != nullptr && MayHaveDueParts(session, *shard)) {
+      const pb::ShardRequest::Lock lock = GetNamespaceLock(preparation.operation, name);
+      DEED_CO_RETURN_IF_ERROR(
+          (co_await RemoveDueParts(session, shard, lock.scope(), deadline)).status());
+    }
+  }
+  co_return Status();
 }
 
 pb::Reply MakeStalePinReply(Epoch min_epoch) {
@@ -239,6 +256,11 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
     if (reply->code() == pb::Reply::NO_RECEIPT && NeedsWitness(*home, preparation.operation) &&
         std::exchange(execution.witnessed_term, home->term()) != home->term()) {  // S139
       status = co_await WitnessClaim(witness_, home, preparation.operation, deadline);
+      continue;
+    }
+    if (reply->code() == pb::Reply::NO_RECEIPT && !log.expiring_shards().empty() &&
+        !std::exchange(execution.has_expired_parts, true)) {
+      status = co_await RemoveDuePartsOfOperation(preparation, deadline);
       continue;
     }
     reply = reply->code() == pb::Reply::NO_RECEIPT ? TryAppend(execution, *home, request)

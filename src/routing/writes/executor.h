@@ -52,8 +52,9 @@ class Executor {
     TimePoint deadline;
     std::optional<pb::CallerFence> fence = {};  // Unset if the operation needs no further check.
     Preparation::Need need = Preparation::Need::kNothing;
-    bool is_appended = false;     // As a large record, whose receipt the search will find.
-    uint64_t witnessed_term = 0;  // Of the home shard, at the last WitnessClaim.
+    bool is_appended = false;        // As a large record, whose receipt the search will find.
+    uint64_t witnessed_term = 0;     // Of the home shard, at the last WitnessClaim.
+    bool has_expired_parts = false;  // The due parts among its names have been removed.
   };
 
   // Returns the share of the log's capacity that is unproven.

@@ -54,7 +54,7 @@ Submitter::Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdent
       submitted_uploads_(runtime_, epochs, holds, reader) {}
 
 OperationId Submitter::CreateOperationId() {
-  return OperationId::Create(std::max(runtime_.GetWallTimeMs(), min_timestamp_ms_.load()),
+  return OperationId::Create(std::max(pool_.clocks.GetIdTimeMs(), min_timestamp_ms_.load()),
                              runtime_.GenerateBytes<16>());
 }
 

@@ -1,0 +1,14 @@
+# After a crash, a partitioned table could not be read until someone wrote to it
+
+**Found by** the model-run tester `histories`, on version 0.5.0.
+
+**How it showed.** Two transactions bound names in one partition. The later one was decided, the earlier one was not, and all servers died. Listings, and reads of the decided name, then timed out.
+
+**Cause.** A reader of the store omits a decided try that must follow an undecided intent (S142), and waited for a leader. No read gave the shard one while its log was open.
+
+**Fix.** The read of one name resolves the try in memory, since it shows no order. For a listing, a node that may write gives the shard a leader, which ends both intents. The timeout of a read-only node names the cause.
+
+**What remains.** A read-only node has no right listing until a leader exists. It cannot tell a dead coordinator from a slow one. With the decided part, its listing would lack a lower sequence that may still be bound. Without that part,
+the listing would miss a transaction that other namespaces already show. Deciding the tries of a key in their order would remove the state, but would limit a partition to one two-phase transaction for each store write.
+
+**Test.** `OrderedIntentTest` in `tests/node/ordered_intent_test.cc`.

@@ -1,0 +1,14 @@
+# A node with a slow clock shortened the retention of its outcomes
+
+**Found by** the model-run tester `stores`, on version 0.5.0.
+
+**How it showed.** A node whose clock was a minute behind created an id. With a `receipt-retention` of 20 s, its retry got `below_horizon` after 1.4 s.
+
+**Cause.** A receipt expires by the timestamp of its id, which came from the node's uncorrected clock.
+
+**Fix.** A node takes that timestamp from the store's clock if its own is behind (`WallClocks::GetIdTimeMs`).
+
+**What remains.** An id that a client creates has the client's time, and its outcome is kept for `receipt-retention` from that time. Expiring by the commit time was not tried: the horizon is one id timestamp for a whole shard,
+so a client that is a year behind would keep all of that shard's receipts for a year.
+
+**Test.** `TtlTest.ASlowClockDoesNotAgeTheIdsOfItsNode`.
