@@ -16,6 +16,7 @@
 #include "runtime/combinators.h"
 #include "service/restore.h"
 #include "sim/cluster/cluster.h"
+#include "sim/idle_check.h"
 #include "sim/random_source.h"
 #include "sim/reporter.h"
 
@@ -411,6 +412,7 @@ class DropScenario {
       status = checker.Run(CheckPoolOnce(checker, {}));
     }
     reporter_.Check(status.ok(), "the final fsck has failed: {}", status.message());
+    CheckIdlePoolIsErased(cluster_, reporter_);
   }
 
   RandomSource random_;

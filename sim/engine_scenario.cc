@@ -6,6 +6,7 @@
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
 #include "sim/engine_oracle.h"
+#include "sim/idle_check.h"
 #include "sim/random_source.h"
 
 namespace deed::sim {
@@ -22,7 +23,11 @@ class EngineScenario {
         cluster_({.latency = kS3Latency, .seed = seed}),
         reporter_(cluster_.scheduler(), is_tracing) {
     NodeConfig& config = cluster_.default_config();
-    config.options.collector.is_enabled = false;
+    config.options.collector = {
+        .is_enabled = has_collector_, .interval = 2s, .retention = 20s, .undo_period = 30s};
+    if (random_.DrawBool(0.5)) {
+      config.tuning.leader.catalog.flush_bytes = random_.DrawSize(1, 4096);
+    }
     config.options.pool_settings.member_shard_count = 1;
     config.options.max_shard_count = random_.DrawOneOf({1, 2, 3, 5, 5});
     config.options.split_load = random_.DrawOneOf({1, 4});
@@ -42,9 +47,16 @@ class EngineScenario {
     for (int round = 0; round < kEngineRoundCount; ++round) {
       RunCalls(random_.DrawDuration(1s, 4s));
       InjectFault();
+      if (random_.DrawBool(0.3)) {
+        InjectClockFault();
+      }
     }
     is_stopping_ = true;
     cluster_.scheduler().RunFor(20s);
+    if (has_collector_) {
+      CheckIdlePoolSettles(cluster_, reporter_);
+      CheckIdlePoolIsErased(cluster_, reporter_);
+    }
     CheckFinalState();
     return {.violations = reporter_.violations(), .counters = cluster_.GetCounters()};
   }
@@ -86,6 +98,30 @@ class EngineScenario {
     if (crashes) {
       node = &cluster_.StartNode(server_id);
     }
+  }
+
+  // One clock is wrong for a while: the store's, or that of a node, which may have been paused.
+  void InjectClockFault() {
+    SimRuntime& runtime = random_.DrawElement(nodes_)->runtime();
+    const bool is_paused = !is_store_clock_wrong_ && random_.DrawBool(0.4);
+    const Duration error = is_paused
+                               ? -random_.DrawDuration(4s, 10s)
+                               : random_.DrawDuration(500ms, 20s) * random_.DrawOneOf({-1, 1});
+    const auto shift_clock = [&](Duration shift, Duration total_error) {
+      reporter_.Trace("a clock is off by {} ms", total_error / 1ms);
+      runtime.ShiftWallClock(is_store_clock_wrong_ ? 0s : shift);
+      for (SimNode& node : cluster_.nodes()) {
+        node.store().SetClockError(is_store_clock_wrong_ ? total_error : 0s);
+      }
+    };
+    if (is_paused) {
+      runtime.PauseMachine();
+      RunCalls(-error);
+      runtime.Resume();
+    }
+    shift_clock(error, error);
+    RunCalls(random_.DrawDuration(1s, 4s));
+    shift_clock(-error, 0s);
   }
 
   Task<> ChangePropertiesRepeatedly() {
@@ -255,6 +291,8 @@ class EngineScenario {
 
   RandomSource random_;
   const size_t key_count_ = random_.DrawOneOf({2, 5, 20});
+  const bool has_collector_ = random_.DrawBool(0.5);
+  const bool is_store_clock_wrong_ = random_.DrawBool(0.4);  // Otherwise the nodes' are.
   size_t part_count_ = 0;
   bool is_stopping_ = false;
   std::vector<BoundName> sources_;  // The parts that a merge may remove.

@@ -12,7 +12,6 @@ constexpr Duration kFailedStartDowntime = 200ms;
 // Writes are rarer than reads, and more depends on the moments around them.
 constexpr double kWriteFaultFactor = 4;
 constexpr double kMachinePauseProbability = 0.5;
-constexpr Duration kMinMachinePauseDuration = 300ms;
 constexpr Duration kClockLagDuration = 3s;
 
 }  // namespace
@@ -66,7 +65,6 @@ void Host::Close(Duration downtime) {
 void Host::Pause(Duration duration) {
   if (node_ != nullptr && !node_->runtime().is_paused()) {
     const bool stops_clock = context_.random.DrawBool(kMachinePauseProbability) &&
-                             duration >= kMinMachinePauseDuration &&
                              context_.GetTime() + duration + kClockLagDuration < end_time_;
     context_.reporter.Trace("{} pauses for {} ms{}", address_, duration / 1ms,
                             stops_clock ? ", with its monotonic clock" : "");

@@ -7,6 +7,7 @@
 #include "fsck/fsck.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
+#include "sim/idle_check.h"
 #include "sim/random_source.h"
 #include "sim/transfer_oracle.h"
 
@@ -79,6 +80,8 @@ class TransferScenario {
       cluster_.scheduler().RunFor(20s);
     }
     if (reporter_.Check(has_stopped.IsReady(), "S152: a transfer does not end")) {
+      CheckIdlePoolSettles(cluster_, reporter_);
+      CheckIdlePoolIsErased(cluster_, reporter_);
       CheckFinalState(checker);
       CheckInterruptedExchange(checker);
     }
