@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "base/errors.h"
@@ -90,12 +91,19 @@ class Planner {
     }
     *changes_.back().header.mutable_receipt() = std::move(receipt_);
     const auto copy_digests = GetRestoredStateDigests(operation_);
+    std::set<std::string> extended_shards;  // Their first change may have only removals.
+    for (const Change& change : changes_) {
+      if (!copy_digests.empty() && IsVisibleChange(change.header) && !change.added.empty()) {
+        extended_shards.insert(change.header.namespace_name());
+      }
+    }
     for (Change& change : changes_) {
       if (IsVisibleChange(change.header) && !change.header.has_receipt()) {
         change.header.set_operation_id(operation_.operation_id());
         change.header.set_principal(operation_.principal());
       }
-      if (IsVisibleChange(change.header) && !change.added.empty()) {
+      if (IsVisibleChange(change.header) &&
+          extended_shards.contains(change.header.namespace_name())) {
         const auto digest = copy_digests.find(GetNamespaceOfShard(change.header.namespace_name()));
         change.header.set_restored_state_digest(digest == copy_digests.end() ? 0 : digest->second);
         change.header.set_restore_record_id(
