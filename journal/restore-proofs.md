@@ -35,5 +35,5 @@ the search of all records after a transfer.
 ## Costs and limits
 
 A restore from another table beside other parts needs `restart`. An undo reads the target's properties and history once more for each load of the record. After a transfer, a restore into the next table of a former name also
-prevents an undo. Freeing the records still forgets which names an undo has bound, so it must not be repeated afterwards. S175 has no Spin model; `RestoreRowsTest` checks it with random concurrent operations. That test at once found a snapshot that committed between the check of an empty target and the first transaction,
+prevents an undo. Freeing the records [ends the proof](bugs/undo_is_repeated_after_its_record_is_freed.md) of each drop that a restore has followed. S175 has no Spin model; `RestoreRowsTest` checks it with random concurrent operations. That test at once found a snapshot that committed between the check of an empty target and the first transaction,
 so the fence of a transaction now covers the restore history too.
