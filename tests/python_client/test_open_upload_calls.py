@@ -7,6 +7,7 @@ import threading
 import deedstore as deed
 import pytest
 from client_fixtures import create_client, expect_committed
+from deedstore._replies import ProxyRejectionError
 
 FILE_COUNT = 20
 
@@ -105,3 +106,19 @@ def test_a_file_whose_request_never_arrives_blocks_finish(client, namespace, mon
         upload.write_file("data/child", b"")
     expect_committed(client.commit([deed.Put(namespace, "part", upload.finish())]))
     assert client.read_part(client.resolve(namespace, "part")) == {"data": b"second"}
+
+
+@pytest.mark.parametrize(
+    "error",
+    [deed.InvalidRequestError("too_large", ""), ProxyRejectionError("invalid_argument", "")],
+)
+def test_a_new_file_that_is_rejected_for_its_size_blocks_finish(client, monkeypatch, error):
+    def fail_request(*arguments):
+        raise error
+
+    with client.open_upload() as upload:
+        with monkeypatch.context() as patch, pytest.raises(deed.InvalidRequestError):
+            patch.setattr("deedstore._failover.Try.request_result", fail_request)
+            upload.write_file("data", b"rows")
+        with pytest.raises(deed.DeedError, match="precondition_failed"):
+            upload.finish()

@@ -9,6 +9,7 @@ from typing import BinaryIO, Self
 from ._archive import BUFFER_TYPES, PIECE_BYTES, check_path
 from ._connection import NodeError, Request, format_path
 from ._failover import Failover, Try
+from ._replies import ProxyRejectionError
 from ._transaction import release_uploads
 from .errors import InvalidRequestError, UnavailableError
 from .mutations import Upload
@@ -66,7 +67,9 @@ class OpenUpload:
             request = Request("PUT", target, {"put_number": put_number}, body=body)
             try:
                 return current.request_result(request, lambda reply: int(reply["size"]))
-            except InvalidRequestError:
+            except InvalidRequestError as error:
+                if error.code != "invalid_argument" or isinstance(error, ProxyRejectionError):
+                    raise
                 with self._lock:  # A path that the part cannot have must not block `finish`.
                     if is_new_path and self._put_numbers.get(path) == put_number:
                         del self._put_numbers[path]
