@@ -286,11 +286,19 @@ Task<Status> AdmitRequest(const Route& route, ApiRequest& request) {
 }
 
 // Frees the connection and the memory of a request whose client has closed its side. Some clients
-// do that and still read, so a mutation outlasts the default timeout, and a response continues.
+// do that and still read, so a mutation gets the default timeout after it, and a response
+// continues.
 Task<Status> WaitForDeparture(const Route& route, ApiRequest& request) {
-  co_await Sleep(request.GetLoop(), route.is_read ? kDepartureCheckInterval : kMinMutationDuration);
-  while (request.is_response_started || !request.exchange.HasClientLeft()) {
+  for (std::optional<TimePoint> departure_time;;) {
     co_await Sleep(request.GetLoop(), kDepartureCheckInterval);
+    if (request.is_response_started || !request.exchange.HasClientLeft()) {
+      continue;
+    }
+    const TimePoint now = request.GetLoop().GetTime();
+    departure_time = departure_time.value_or(now);
+    if (route.is_read || now - *departure_time >= kMinMutationDuration) {
+      break;
+    }
   }
   // A cancelled mutation may take effect, under an id that only its handler knows. So no response
   // is true, and the connection is reset.

@@ -38,7 +38,7 @@ def create_parameter(name):
         marks.append(pytest.mark.skip(reason="it needs a JDK and AWS_JAVA_SDK_CLASSPATH"))
     if name in KNOWN_BUGS["needs_idle_machine"]:
         marks.append(pytest.mark.needs_idle_machine)
-    elif name in OPEN_BUGS:
+    elif name in OPEN_BUGS or name in KNOWN_BUGS["regression_tests"]:
         marks.append(pytest.mark.in_ci)
     return pytest.param(name, marks=marks)
 
