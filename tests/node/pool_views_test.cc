@@ -243,6 +243,34 @@ TEST_P(PoolViewsTest, LaterTermKnowsOfTransactionAcrossNamespaces) {
   }
 }
 
+TEST_P(PoolViewsTest, LaterTermKnowsOfALostPart) {
+  sim::SimNode& command = cluster_.StartNode("command", NodeMode::kTransient);
+  const std::vector<std::string> names{"complete", "removed", "replaced", "dropped", "moved"};
+  for (const std::string& name : names) {
+    ASSERT_THAT(Publish(command, name, "first"), IsCommitted());
+  }
+  for (const Mutation& mutation : std::vector<Mutation>{
+           Remove{"removed", "first"},
+           Put{.namespace_name = "replaced", .name = "first", .overwrite = true, .is_empty = true},
+           Drop{"dropped"}, Rename{"moved", "first", "first", "z"},
+           Rename{"z", "fixed", "second", "complete"}}) {
+    ASSERT_THAT(ExpectOutcome(command.Run(command.core().Commit({{mutation}, {}, 1min}))),
+                IsCommitted());
+  }
+  cluster_.CloseNode(command);
+  for (const std::string& name : names) {
+    ASSERT_THAT(Publish(GetNode(), name, "last"), IsCommitted());
+    cluster_.scheduler().RunFor(10s);
+    PeerRequest request = CreateShardRequest(ShardId(name), 0);
+    request.message.mutable_shard()->mutable_fence()->set_action(pb::FenceStep::VERIFY);
+    const Result<pb::Reply> reply = GetNode().Run(GetNode().core().components().shard_caller.Call(
+        request, GetNode().runtime().GetTime() + 1min));
+    ASSERT_TRUE(reply.ok());
+    EXPECT_EQ(reply->shard().has_only_additions(), name == "complete") << name;
+    EXPECT_EQ(reply->shard().partner_ids_size(), name == "complete" ? 1 : 0) << name;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Leaders, PoolViewsTest, ::testing::Bool());
 
 }  // namespace

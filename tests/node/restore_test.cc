@@ -484,6 +484,28 @@ TEST_F(RestoreTest, AnUndoWhoseRecordIsFreedIsNotRepeatedAfterARename) {
   EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
 }
 
+// The first change of the record has only removals.
+TEST_F(RestoreTest, ASnapshotAfterALargeDropEndsTheProofOfAnUndo) {
+  ASSERT_TRUE(Restore(FillAndDrop(1001)).ok());
+  CommitMutations({Rename{"t", GetName(0), "x"}, Clone{"t", "x", "x_merged", "copy"}});
+  const RestoreRequest undo = CommitUndoable({Drop{"t", "x"}}, "x");
+  CommitMutations({Drop{"t"}, Snapshot{"copy", "t"}});
+  EXPECT_THAT(Restore(undo), IsRefusedAsDuplicate());
+}
+
+TEST_F(RestoreTest, TheCopiesOfRemovedPartsShareTheReadsOfTheirSegment) {
+  constexpr int kPartCount = 900;
+  RestoreRequest request = FillAndDrop(kPartCount, /*is_permanent=*/true);
+  request.to_namespace = "copy";
+  const auto count_bytes = [&] { return cluster_.server().GetCounters().downloaded_bytes; };
+  const uint64_t start_bytes = count_bytes();
+  const Result<RestoreProgress> progress = Restore(request);
+  ASSERT_TRUE(progress.ok()) << progress.status().message();
+  EXPECT_EQ(progress->report.copied_part_count, kPartCount);
+  // The segment has over 100 bytes for each part.
+  EXPECT_LT(count_bytes() - start_bytes, uint64_t{kPartCount} * kPartCount * 100 / 2);
+}
+
 TEST_F(RestoreTest, ASnapshotEndsBothProofs) {
   ASSERT_TRUE(Restore(FillAndDrop(2)).ok());
   RestoreRequest request = OpenInPlaceRestore();

@@ -82,28 +82,6 @@ Task<Result<pb::Reply>> NamespaceReader::Query(pb::Request request, TimePoint de
                                                  deadline);
 }
 
-Task<Result<PartPointer>> NamespaceReader::ReadReplacedVersion(const pb::Request& request,
-                                                               const pb::Slot& slot,
-                                                               TimePoint deadline) {
-  const auto select = [resolve = request.resolve()](const pb::Change& change,
-                                                    const pb::Part& part) {
-    return !change.is_move() && part.name() == resolve.name() &&
-                   FormatVersion(part.version()) == resolve.version()
-               ? SerializePart(part)
-               : nullptr;
-  };
-  const Result<std::vector<PartPointer>> parts = co_await ReadRemovedParts(
-      request.namespace_name(), {slot.log_id()}, slot.sequence(), select, deadline);
-  if (parts.code() == StatusCode::kExpired) {
-    co_return MakeError(StatusCode::kExpired, "version {} of part {} was replaced and collected",
-                        QuoteText(request.resolve().version()),
-                        QuoteText(request.resolve().name()));
-  }
-  DEED_CO_RETURN_IF_ERROR(parts.status());
-  runtime_.Count<"node.replaced_versions_read">();
-  co_return parts->empty() ? PartPointer() : parts->front();
-}
-
 Task<Result<std::vector<PartPointer>>> NamespaceReader::ReadRemovedParts(std::string namespace_name,
                                                                          LogId log,
                                                                          uint64_t sequence,

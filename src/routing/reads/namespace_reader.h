@@ -25,10 +25,6 @@ class NamespaceReader {
   // Answers a resolve, list, cut or find_operation_id request. A FAILED reply becomes the error.
   Task<Result<pb::Reply>> Query(pb::Request request, TimePoint deadline);
 
-  // Returns the version of a resolve `request` that the segment in `slot` replaced, or null.
-  Task<Result<PartPointer>> ReadReplacedVersion(const pb::Request& request, const pb::Slot& slot,
-                                                TimePoint deadline);
-
   // Returns false if the namespace has never had a leader, and so no part.
   Task<Result<bool>> HasBinding(std::string namespace_name, TimePoint deadline);
 

@@ -136,7 +136,7 @@ Task<Result<PartPointer>> ShardedReader::ReadResolvedPart(const pb::Request& req
   if (!reply->has_removal_slot()) {
     co_return PartPointer();
   }
-  co_return co_await reader_.ReadReplacedVersion(request, reply->removal_slot(), deadline);
+  co_return co_await replaced_versions_.ReadVersion(request, reply->removal_slot(), deadline);
 }
 
 // S154: the target has the references of the part, and may have moved its files since.

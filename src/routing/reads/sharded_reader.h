@@ -9,6 +9,7 @@
 
 #include "format/token.pb.h"
 #include "routing/reads/namespace_reader.h"
+#include "routing/reads/replaced_version_reader.h"
 #include "sharding/shard_map_cache.h"
 #include "sharding/sharding_tuning.h"
 
@@ -102,6 +103,7 @@ class ShardedReader {
   const ShardingTuning tuning_;
   ShardMapCache& maps_;
   NamespaceReader& reader_;
+  ReplacedVersionReader replaced_versions_{runtime_, reader_};
 };
 
 }  // namespace deed
