@@ -555,6 +555,13 @@ class Participant {
 Task<pb::Reply> ServeShardRequest(Runtime& runtime, RetentionClock& retention, OwnLog& own_log,
                                   ShardLeaderPointer shard, const PeerRequest& request,
                                   TimePoint deadline) {
+  // The try holds locks, so it does not wait here.
+  if (const SessionPointer session = own_log.GetSession();
+      session != nullptr && request.message.shard().prepare().intent().has_undo()) {
+    if (const Status status = own_log.shard_budget().CheckDropSpace(*session); !status.ok()) {
+      co_return MakeErrorReply(status);
+    }
+  }
   Participant participant(runtime, retention, own_log, shard, request, deadline);
   Result<pb::Reply> reply = co_await participant.Serve();
   co_return reply.ok() ? *std::move(reply) : MakeErrorReply(reply.status());

@@ -181,8 +181,11 @@ class LogUnloader {
     std::deque<ShardLeaderPointer> shards;
     for (ShardLeaderPointer& shard : std::exchange(candidates, {})) {
       const size_t own_drop_count = std::min(drop_count, shard->views().table().drop_count());
+      // The next use of a shard loads all its drops again.
+      const bool frees_drops =
+          own_drop_count > 0 && runtime_.GetTime() - GetUseTime(*shard) >= tuning_.min_led_time;
       const bool is_in_excess =
-          shard_count > kept_shard_count || (drop_count > kept_drop_count && own_drop_count > 0);
+          shard_count > kept_shard_count || (drop_count > kept_drop_count && frees_drops);
       if (is_in_excess && shards.size() < tuning_.batch_shard_count && IsUnloadable(*shard)) {
         --shard_count;
         drop_count -= own_drop_count;

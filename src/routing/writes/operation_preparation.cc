@@ -319,7 +319,18 @@ Task<Status> OperationPreparer::ReserveShardState(const Preparation& preparation
   if (std::ranges::none_of(preparation.operation.mutations(), IsUndoableDrop)) {
     co_return Status();
   }
-  co_return co_await commit_.caller.shard_budget().WaitForDropSpace(preparation.session, deadline);
+  // A waiting drop uses its shards. Their eviction would admit it, and it would load them again.
+  Status status;
+  do {
+    for (const std::string& name : preparation.locked_names) {
+      if (const ShardLeaderPointer shard = preparation.session->Find(ShardId(name))) {
+        shard->RecordUse(runtime_.GetTime());
+      }
+    }
+    status = co_await commit_.caller.shard_budget().WaitForDropSpace(
+        preparation.session, std::min(deadline, runtime_.GetTime() + 1s));
+  } while (!status.ok() && runtime_.GetTime() < deadline);
+  co_return status;
 }
 
 // The home is charged for all, until the unloader counts each shard's own properties.
