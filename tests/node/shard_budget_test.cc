@@ -74,7 +74,6 @@ TEST_F(ShardBudgetTest, TablesThatCannotBeUnloadedBlockNoNewOne) {
 
 TEST_F(ShardBudgetTest, BusyTableAtTheLimitAcceptsOnlyPermanentDrops) {
   sim::SimNode& node = cluster_.StartNode("node");
-  const BackgroundLoad load(node, "t");
   for (size_t index = 0; index < kMaxDropCount; ++index) {
     ASSERT_THAT(ExpectOutcome(DropPartition(node, "t")), IsCommitted());
   }
@@ -82,6 +81,24 @@ TEST_F(ShardBudgetTest, BusyTableAtTheLimitAcceptsOnlyPermanentDrops) {
   EXPECT_THAT(outcome.ok() ? outcome->message : outcome.status().message(),
               HasSubstr("make the drop permanent"));
   EXPECT_THAT(ExpectOutcome(DropPartition(node, "t", /*is_permanent=*/true)), IsCommitted());
+  EXPECT_THAT(node.Run(node.core().ListViews("t", kNoDeadline))->drops, SizeIs(kMaxDropCount));
+}
+
+TEST_F(ShardBudgetTest, LimitOfDropsAppliesToTheTransactionsOfAnotherHome) {
+  sim::SimNode& node = cluster_.StartNode("node");
+  sim::SimNode& home = cluster_.StartNode("home");
+  ASSERT_THAT(Publish(home, "home", "first"), IsCommitted());
+  const BackgroundLoad load(node, "t");
+  for (size_t index = 0; index < kMaxDropCount; ++index) {
+    ASSERT_THAT(ExpectOutcome(DropPartition(node, "t")), IsCommitted());
+  }
+  ASSERT_THAT(Publish(node, "t", "last/part"), IsCommitted());
+  cluster_.scheduler().RunFor(1s);
+  const Result<Outcome> outcome =
+      home.Run(home.core().Commit({{CreatePut(home, "home", "second"), Drop{"t", "last/"}}}));
+  EXPECT_EQ(ExpectOutcome(outcome).kind, OutcomeKind::kUnresolved);
+  EXPECT_THAT(Commit(home, {{CreatePut(home, "home", "second"), Drop{"t", "last/", true}}}),
+              IsCommitted());
   EXPECT_THAT(node.Run(node.core().ListViews("t", kNoDeadline))->drops, SizeIs(kMaxDropCount));
 }
 

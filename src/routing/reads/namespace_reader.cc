@@ -115,8 +115,10 @@ Task<Result<bool>> NamespaceReader::HasBinding(std::string namespace_name, TimeP
 
 Task<Result<NamespaceReader::AllParts>> NamespaceReader::ReadAllParts(std::string namespace_name,
                                                                       TimePoint deadline) {
-  const std::shared_ptr<ReplicaLoader> loader = GetLoader(ShardId(namespace_name));
+  std::shared_ptr<ReplicaLoader> loader = GetLoader(ShardId(namespace_name));
   DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
+  // A cached loader would keep its replica and the tail of its log outside every memory budget.
+  loaders_.erase(ShardId(namespace_name));
   const NamespaceState& state = loader->state();
   pb::Request listing;
   listing.set_namespace_name(std::move(namespace_name));
@@ -127,8 +129,10 @@ Task<Result<NamespaceReader::AllParts>> NamespaceReader::ReadAllParts(std::strin
   const bool exists = state.last_index() > 0 &&
                       !ShardControl(listing.namespace_name(), state).properties().is_deleted();
   const ErasureState erasure = state.part_table().erasure().value_or(ErasureState());
+  PartTable table = state.part_table();
+  loader.reset();
   Result<std::vector<PartPointer>> parts =
-      co_await catalog_reader_.ReadParts(state.part_table(), {}, deadline);
+      co_await catalog_reader_.ReadParts(std::move(table), {}, deadline);
   if (parts.code() == StatusCode::kMissingObject) {  // Only the leader has the current runs.
     co_return AllParts{.needs_lock = true};
   }
@@ -152,6 +156,7 @@ Task<Status> NamespaceReader::ScanRecentParts(std::string namespace_name,
     const std::shared_ptr<ReplicaLoader> loader = shard == nullptr ? GetLoader(id) : nullptr;
     if (loader != nullptr) {
       DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
+      loaders_.erase(id);  // As in ReadAllParts.
     }
     const NamespaceState& state = loader != nullptr ? loader->state() : shard->state();
     if (const ShardControl control(id.namespace_name(), state);
