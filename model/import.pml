@@ -4,6 +4,7 @@
  * Property (S104): no part is imported twice.
  *
  * Bounds: 3 runs, 2 parts. The namespace starts empty, or with parts whose markers are missing.
+ * A transfer or a copy may once give it another table, into which both parts were imported.
  *
  * Abstractions:
  *   - The output of a merge stays, so a namespace never becomes empty again.
@@ -13,6 +14,14 @@
 bool is_present[2];
 bool has_marker[2];
 byte import_count[2];
+bit table;
+bool has_table_marker[2];
+
+#ifdef MUTANT_IMPORT_WITHOUT_FENCE
+#define IS_SAME_TABLE true
+#else
+#define IS_SAME_TABLE (table == own_table)
+#endif
 
 #ifdef MUTANT_IMPORT_MARKER_OVERWRITTEN
 #define MAY_CREATE_MARKER(index) true
@@ -25,10 +34,21 @@ proctype run_import() {
     bool saw_marker;
     bool saw_part;
     byte index;
+    bit own_table;
+    own_table = table;
     is_record_complete = import_count[0] + import_count[1] == 0;
+#ifdef MUTANT_IMPORT_TRUSTS_ANY_MARKER
     is_record_complete = is_record_complete || has_marker[0] || has_marker[1];
+#else
+    is_record_complete = is_record_complete || has_table_marker[own_table];
+#endif
 #ifdef MUTANT_IMPORT_TRUSTS_MISSING_RECORD
     is_record_complete = true;
+#endif
+#ifdef MUTANT_IMPORT_STARTS_PARTIAL_RECORD
+    has_table_marker[own_table] = true;
+#else
+    has_table_marker[own_table] = has_table_marker[own_table] || is_record_complete;
 #endif
     for (index : 0 .. 1) {
         if
@@ -38,16 +58,12 @@ proctype run_import() {
         atomic {
             if
             :: !saw_marker && !saw_part && is_record_complete && !is_present[index] &&
-               MAY_CREATE_MARKER(index) ->
+               MAY_CREATE_MARKER(index) && IS_SAME_TABLE ->
                 is_present[index] = true;
                 has_marker[index] = true;
                 import_count[index]++;
                 assert(import_count[index] == 1)
-#ifdef MUTANT_IMPORT_STARTS_PARTIAL_RECORD
-            :: saw_part -> has_marker[index] = true
-#else
             :: saw_part && is_record_complete -> has_marker[index] = true
-#endif
             :: else
             fi
         }
@@ -68,5 +84,9 @@ init {
     do
     :: is_present[0] -> is_present[0] = false
     :: is_present[1] -> is_present[1] = false
+    :: atomic {
+           table == 0 -> table = 1;
+           is_present[0] = true; is_present[1] = true; import_count[0] = 1; import_count[1] = 1
+       }
     od
 }

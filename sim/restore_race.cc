@@ -15,7 +15,8 @@ namespace {
 
 // A later call for "b" can finish while a call for all names is still among those with "a".
 constexpr std::array kRacedNames{"a1", "a2", "a3", "a4", "a5", "a6", "b1", "b2"};
-constexpr const char* kNameOfSecondState = "b3";  // It replaces the last of them.
+constexpr const char* kNameOfSecondState = "b3";      // It replaces the last of them.
+constexpr const char* kStateAttribute = "last_name";  // Of the properties of one of two states.
 
 class RestoreRace {
  public:
@@ -26,6 +27,9 @@ class RestoreRace {
     co_await RunWithDeadline(node_.runtime(), RunCalls(),
                              context_.GetTime() + context_.settings.duration);
     CheckBindings();
+    if (has_two_states_) {
+      co_await CheckProperties();
+    }
   }
 
  private:
@@ -48,6 +52,11 @@ class RestoreRace {
     for (const char* name : kRacedNames) {
       DEED_CO_ASSIGN_OR_RETURN(Upload upload, co_await node_.StageFiles({}));
       puts.emplace_back(Put{source_, name == kRacedNames.back() ? last_name : name, upload});
+    }
+    if (has_two_states_) {
+      puts.emplace_back(SetProperties{.namespace_name = source_,
+                                      .properties = {{{kStateAttribute, last_name}}},
+                                      .overwrite = true});
     }
     DEED_CO_RETURN_IF_ERROR((co_await Commit(std::move(puts))).status());
     DEED_CO_ASSIGN_OR_RETURN(const OperationId id,
@@ -191,6 +200,22 @@ class RestoreRace {
           !name.starts_with(request.prefix) || IsRestored(name, start_ns) ||
               (name == kRacedNames.back() && IsRestored(kNameOfSecondState, start_ns)),
           "S101: a restore to {} has succeeded without part {}", target_, name);
+    }
+  }
+
+  // The parts are read first, since the properties commit with the first of them.
+  Task<> CheckProperties() {
+    const auto parts = context_.catalog.GetNamespace(target_).parts;
+    const Result<VersionedProperties> stored =
+        co_await node_.core().GetProperties(target_, node_.runtime().GetTime() + timeout_);
+    if (!stored.ok() && stored.code() != StatusCode::kNotFound) {
+      co_return;
+    }
+    for (const std::string name : {kRacedNames.back(), kNameOfSecondState}) {
+      context_.reporter.Check(
+          !parts.contains(name) ||
+              (stored.ok() && stored->properties.attributes == Attributes{{kStateAttribute, name}}),
+          "S101: {} has part {} under the properties of another state", target_, name);
     }
   }
 

@@ -4,19 +4,12 @@
 
 #include <algorithm>
 
+#include "sim/catalog_tuning.h"
 #include "sim/cluster/flow_constants.h"
 #include "sim/focus.h"
 
 namespace deed::sim {
 namespace {
-
-// Replaces a default value in half of the draws.
-template <typename T>
-void VarySize(RandomSource& random, T& value, uint64_t min, uint64_t max) {
-  if (random.DrawBool(0.5)) {
-    value = static_cast<T>(random.DrawSize(min, max));
-  }
-}
 
 void VaryDuration(RandomSource& random, Duration& value, Duration min, Duration max) {
   if (random.DrawBool(0.5)) {
@@ -379,18 +372,7 @@ void AddViews(RandomSource& random, Settings& settings) {
 // Makes each leader flush after a few parts.
 void AddCatalogRuns(RandomSource& random, Settings& settings) {
   for (NodeConfig& node : settings.nodes) {
-    CatalogTuning& catalog = node.tuning.leader.catalog;
-    catalog.flush_bytes = random.DrawSize(1, 4096);
-    VarySize(random, catalog.max_resident_bytes, 256, 8192);
-    VarySize(random, catalog.max_flush_bytes, 512, 8192);
-    VarySize(random, node.tuning.repack.tracked_manifest_bytes, 1, 16'384);
-    VarySize(random, node.tuning.repack.max_scanned_range_count, 4, 64);
-    VarySize(random, catalog.cache_bytes, 1, 65'536);
-    VarySize(random, catalog.runs.block_bytes, 1, 2048);
-    VarySize(random, catalog.runs.run_bytes, 256, 4096);
-    VarySize(random, catalog.runs.filter_bits_per_key, 1, 10);
-    catalog.compaction = {.merge_width = random.DrawSize(2, 8),
-                          .min_class_bytes = random.DrawSize(64, 4096)};
+    DrawCatalogTuning(random, node);
   }
 }
 

@@ -17,6 +17,7 @@
 #include "runtime/combinators.h"
 #include "sim/backup/command_process.h"
 #include "sim/backup/oracle.h"
+#include "sim/catalog_tuning.h"
 #include "sim/cluster/cluster.h"
 
 namespace deed::sim {
@@ -43,6 +44,30 @@ Task<Status> RecoverDestination(const Clients& clients) {
   co_return (co_await RecoverBackup(clients.front(), /*keeps_backup=*/false)).status();
 }
 
+// Leaves the state of a table that was imported under another name, and has then taken the place of
+// one with a table marker. Changes no marker if a snapshot exceeds the memory of its leader.
+Task<Status> ReplaceImportedTable(const NodeClient& pool, std::string table, bool uses_snapshot) {
+  const std::string other = "reloaded";
+  std::vector<Mutation> mutations;
+  if (uses_snapshot) {
+    DEED_CO_ASSIGN_OR_RETURN(const Outcome copy, co_await pool.Commit({Snapshot{table, other}}));
+    if (copy.kind != OutcomeKind::kCommitted) {
+      co_return Status();
+    }
+    mutations = {Drop{table}, Snapshot{other, table}};
+  } else {
+    DEED_CO_RETURN_IF_ERROR(
+        RequireCommitted(co_await pool.Commit({RenameNamespace{table, other}})));
+    DEED_CO_RETURN_IF_ERROR(
+        RequireCommitted(co_await pool.Commit({RenameNamespace{other, table}})));
+  }
+  for (const char digit : std::string_view("0123456789abcdef")) {
+    mutations.emplace_back(
+        Drop{std::string(kMarkerNamespaces.front()), GetImportMarkerPrefix(table) + digit});
+  }
+  co_return (co_await pool.Commit(std::move(mutations))).status();
+}
+
 class BackupScenario {
  public:
   BackupScenario(uint64_t seed, bool is_tracing)
@@ -59,6 +84,15 @@ class BackupScenario {
       });
     }
     DrawNodeSettings(cluster_.default_config());
+    RandomSource catalog_random(SeededRandom(seed, 114));
+    for (NodeConfig* config : {&cluster_.default_config(), &destination_config_}) {
+      if (catalog_random.DrawBool(0.5)) {
+        DrawCatalogTuning(catalog_random, *config);
+        // As with any setting of a node. A transfer waits for the flush of more than that.
+        CatalogTuning& catalog = config->tuning.leader.catalog;
+        catalog.flush_bytes = std::min(catalog.flush_bytes, catalog.max_flush_bytes);
+      }
+    }
   }
 
   SeedResult Run() {
@@ -177,7 +211,10 @@ class BackupScenario {
           &faults.corrupt_read, &faults.truncated_read, &faults.short_list}) {
       *probability = random_.DrawBool(0.4) ? random_.DrawLogUniform(0.002, 0.05) : 0;
     }
-    pool.server.SetFaults({faults});
+    // A slow read of a catalog block may outlast a split or a flush.
+    const FaultSettings slow_reads{.methods = {StoreMethod::kGet},
+                                   .latency_multiplier = random_.DrawOneOf({1.0, 1.0, 1.0, 8.0})};
+    pool.server.SetFaults({faults, slow_reads});
   }
 
   void RestartServer(SimNode*& server) {
@@ -431,6 +468,11 @@ class BackupScenario {
     if (!content[table].empty() && random_.DrawBool(0.3)) {
       DropInDestination({std::string(kMarkerNamespaces.front()), GetImportMarkerPrefix(table)});
       RepeatImports(destination_);
+      RepeatImports(destination_);
+    } else if (!content[table].empty() && random_.DrawBool(0.5)) {
+      ExpectSuccess(StartProcess("reload-", {&destination_}, [&](const Clients& clients) {
+        return ReplaceImportedTable(clients.front(), table, random_.DrawBool(0.5));
+      }));
       RepeatImports(destination_);
     }
     RemoveExitedProcesses();

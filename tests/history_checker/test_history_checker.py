@@ -32,6 +32,17 @@ def test_the_promises_hold_while_nodes_the_network_and_the_store_fail(tmp_path):
         assert report["totals"][name] > 0, name
 
 
+def test_the_promises_hold_beside_exchanges_of_tables_with_catalog_runs(tmp_path):
+    report = run_history(
+        tmp_path,
+        *("--seed=2", "--duration=25", "--nodes=4", "--owners=12", "--cold-owners=2"),
+        *("--max-fault-s=3", "--fault-interval-s=2", "--exchange-weight=4"),
+        "--extra-options=--split-load 10 --join-delay 0.5 --catalog-limit 64KiB",
+    )
+    assert report["violations"] == []
+    assert report["totals"]["operations"] > 0
+
+
 @pytest.mark.parametrize("kind", PLANTED_FAULTS)
 def test_a_false_reply_is_detected(tmp_path, kind):
     report = run_history(
