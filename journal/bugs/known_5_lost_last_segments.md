@@ -61,8 +61,11 @@ slow they were, and now keeps 8.
 What remains is the first case above: the store loses the empty segment too, or the writer crashes before it, and neither the nodes that load the log nor the one that retires it
 have heard of the records. A witness that arrives after the takeover only gets the loss reported; the successor has answered without those records meanwhile.
 
-Neither remaining proposal ends that loss, by the argument above. Waiting for all witnesses before each seal helps only if one is alive and has heard the position, and a second object only if the
-loss spares it. `LogTest.KnownBugLostLastSegmentIsTakenForTheEnd` has no witness. Neither was built.
+Every sealer now waits for the witnesses (S134). A successor that had heard from the writer used to ask them without waiting, and a collector did not ask, so a slower witness came too late. The successor's query starts with the
+detection of the failure, and so usually ends before the fence. `SlowWitnessTest` covers it.
+
+That does not end the loss, by the argument above: it helps only if a witness is alive, has heard the position, and is among the 16 that a server asks. `LogTest.KnownBugLostLastSegmentIsTakenForTheEnd` and the script
+`lost_last_segments_go_unreported` have no witness. A second object for each segment helps only if the loss spares it, and was not built. A read-only node has no peer secret, which would also let it write.
 
 **Tests.** `LostEndTest` in `tests/repair/lost_end_test.cc`, and `sim/damage/lost_end_scenario.cc`. Of its first ten seeds, 8, 8 and 1 caught the mutants `witness_ignored`,
 `witnessed_position_not_stored` and `idle_log_writes_nothing`. Of 40 ordinary seeds, 8 caught `unproven_position_sent`.

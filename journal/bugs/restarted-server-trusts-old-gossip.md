@@ -7,6 +7,6 @@ A server skipped the query of S134 if it knew any position of the log. A server 
 
 | Option | Result |
 |---|---|
-| Always ask | Not tried. Every takeover would wait for the member list and for 16 peers. |
+| Always ask | [Built later](known_5_lost_last_segments.md), with the peers from gossip instead of the member list. |
 | Ask during the first seconds of a process | Not tried. It is one more timer. |
 | Ask unless the writer itself has replied to this server | Chosen. Such a server was running before the crash, which is the case that S97 covers. |

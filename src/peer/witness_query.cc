@@ -16,6 +16,14 @@ constexpr Duration kWitnessReplyTimeout = 3s;
 // that restart to spread the position.
 constexpr size_t kMaxWitnessSampleSize = 16;
 
+Task<Status> WaitForWitnesses(LogId log, Future<Status> result, TimePoint deadline) {
+  if (!co_await result.Wait(deadline)) {
+    co_return MakeError(StatusCode::kUnavailable, "timeout while asking the witnesses of log {}",
+                        log.ToString());
+  }
+  co_return result.Get();
+}
+
 }  // namespace
 
 bool WitnessQuery::IsWitness(LogId log) const {
@@ -24,15 +32,20 @@ bool WitnessQuery::IsWitness(LogId log) const {
 }
 
 Task<Status> WitnessQuery::CollectPositions(LogId log, TimePoint deadline) {
-  if (IsWitness(log)) {
-    co_return Status();
-  }
-  const Future<Status> result = queries_.Join(log, [&] { return AskRegisteredServers(log); });
-  if (!co_await result.Wait(deadline)) {
-    co_return MakeError(StatusCode::kUnavailable, "timeout while asking the witnesses of log {}",
-                        log.ToString());
-  }
-  co_return result.Get();
+  return WaitForWitnesses(log, queries_.Join(log, [&] { return AskRegisteredServers(log); }),
+                          deadline);
+}
+
+std::function<Task<Status>(TimePoint)> WitnessQuery::StartQuery(
+    LogId log, std::vector<std::string> addresses) {
+  return std::bind_front(&WitnessQuery::FinishQuery, this, log, started_queries_.Join(log, [&] {
+    return AskServers(log, std::move(addresses));
+  }));
+}
+
+Task<Status> WitnessQuery::FinishQuery(LogId log, Future<Status> answers, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(co_await WaitForWitnesses(log, std::move(answers), deadline));
+  co_return IsWitness(log) ? Status() : co_await CollectPositions(log, deadline);
 }
 
 Task<Status> WitnessQuery::AskRegisteredServers(LogId log) {
@@ -49,11 +62,10 @@ Task<Status> WitnessQuery::AskRegisteredServers(LogId log) {
     }
   }
   addresses.erase(identity_.peer_address);
-  co_await AskServers(log, {addresses.begin(), addresses.end()});
-  co_return Status();
+  co_return co_await AskServers(log, {addresses.begin(), addresses.end()});
 }
 
-Task<> WitnessQuery::AskServers(LogId log, std::vector<std::string> addresses) {
+Task<Status> WitnessQuery::AskServers(LogId log, std::vector<std::string> addresses) {
   while (identity_.mode == NodeMode::kServer && addresses.size() > kMaxWitnessSampleSize) {
     std::swap(addresses[runtime_.GenerateBelow(addresses.size())], addresses.back());
     addresses.pop_back();
@@ -63,6 +75,7 @@ Task<> WitnessQuery::AskServers(LogId log, std::vector<std::string> addresses) {
     calls.Spawn(AskServer(log, std::move(address)));
   }
   co_await calls.Join();
+  co_return Status();
 }
 
 // A reply has the position only if its sender has found this process in its own pool (S25).

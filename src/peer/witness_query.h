@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -21,13 +22,17 @@ class WitnessQuery {
   // position current. One that has started later may have only the old position of its first peer.
   bool IsWitness(LogId log) const;
 
-  // Unless IsWitness, waits until the PoolGuard has the positions of the servers that answer.
+  // Waits until the PoolGuard has the positions of the registered servers that answer. A server
+  // asks only a random sample of them.
   Task<Status> CollectPositions(LogId log, TimePoint deadline);
 
-  // Asks the nodes at `addresses`. A server asks only a random sample of them.
-  Task<> AskServers(LogId log, std::vector<std::string> addresses);
+  // Starts to ask the nodes at `addresses` in the same way. The result waits for their answers, and
+  // then calls CollectPositions unless IsWitness. It must not outlive this object.
+  std::function<Task<Status>(TimePoint)> StartQuery(LogId log, std::vector<std::string> addresses);
 
  private:
+  Task<Status> FinishQuery(LogId log, Future<Status> answers, TimePoint deadline);
+  Task<Status> AskServers(LogId log, std::vector<std::string> addresses);
   Task<Status> AskRegisteredServers(LogId log);
   Task<> AskServer(LogId log, std::string address);
 
@@ -37,6 +42,7 @@ class WitnessQuery {
   const uint32_t member_shard_count_;
   PeerClient& peers_;
   SingleFlight<LogId> queries_{runtime_};
+  SingleFlight<LogId> started_queries_{runtime_};
 };
 
 }  // namespace deed

@@ -76,20 +76,19 @@ Task<Status> LogRecovery::WaitForServingWriter() {
   }
 }
 
-// The last reply of the writer may be newer than the gossip. The seal does not wait for these
-// answers, so that a slow peer delays no failover.
-Task<> LogRecovery::AskLivePeers() {
+// The last reply of the writer may be newer than the gossip. The query starts with the detection,
+// so the seal rarely has to wait for it.
+LogTail::SealCheck LogRecovery::AskLivePeers() {
   std::vector<std::string> addresses;
   for (const pb::MemberRecord* peer : dependencies_.members.ListLivePeers()) {
     addresses.push_back(peer->address());
   }
   std::erase(addresses, writer_address_);
-  return dependencies_.witnesses.AskServers(log_, std::move(addresses));
+  return dependencies_.witnesses.StartQuery(log_, std::move(addresses));
 }
 
 Task<Status> LogRecovery::DetectAndSeal() {
-  TaskScope scope(runtime_);
-  scope.Spawn(AskLivePeers());
+  const LogTail::SealCheck query = AskLivePeers();
   const LogTail::SealCheck check = dependencies_.conditions.StartSealCheck();
   for (bool is_due = false; !is_due && !is_abandoned_;) {
     if (terms_.empty()) {
@@ -109,8 +108,6 @@ Task<Status> LogRecovery::DetectAndSeal() {
   }
   // A late answer of the writer must not interrupt the takeovers from a fenced log.
   is_abandoned_ = true;
-  const auto query =
-      std::bind_front(&WitnessQuery::CollectPositions, &dependencies_.witnesses, log_);
   co_return (co_await tail_->Seal(runtime_.GetTime() + kStepTimeout, check, query)).status();
 }
 

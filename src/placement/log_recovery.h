@@ -61,7 +61,7 @@ class LogRecovery {
  private:
   bool IsWriterStalled() const { return dependencies_.peers.IsStalled(writer_address_); }
   Task<Status> WaitForServingWriter();
-  Task<> AskLivePeers();
+  LogTail::SealCheck AskLivePeers();
   Task<Status> DetectAndSeal();
   Task<Result<bool>> ObserveStalledWriter(TimePoint deadline);
   Task<Result<bool>> ObserveSilentWriter(TimePoint deadline);

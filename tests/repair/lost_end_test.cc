@@ -62,6 +62,44 @@ TEST_F(LostEndTest, CommandAsksTheWitnessesBeforeItSeals) {
   ExpectRepairListsTheLoss();
 }
 
+// The parameter exchanges the addresses of two servers, which select the successor.
+class SlowWitnessTest : public LostEndTest, public ::testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(LostEnd, SlowWitnessTest, ::testing::Bool());
+
+// Both servers have heard from the writer, but only the second has heard of the lost segment.
+TEST_P(SlowWitnessTest, SuccessorWaitsForItsAnswerBeforeItSeals) {
+  sim::SimNode& first = cluster.StartNode(GetParam() ? "a" : "b");
+  sim::SimNode& second = cluster.StartNode(GetParam() ? "b" : "a");
+  sim::SimNode& third = cluster.StartNode("c");
+  cluster.server().SetFaults({{.latency_multiplier = 0.01}});
+  for (int count = 0; count < 100; ++count) {  // The time of a seal follows the measured latency.
+    ASSERT_THAT(Publish(first, "first", std::to_string(count)), IsCommitted());
+    ASSERT_THAT(Publish(third, "third", std::to_string(count)), IsCommitted());
+  }
+  RunFor(10s);
+  EXPECT_THAT(Publish(first, "table", "earlier"), IsCommitted());
+  EXPECT_THAT(Publish(second, "table", "later"), IsCommitted());
+  RunFor(10s);
+  const std::vector<std::string> keys = ListSegments(log_);
+  EXPECT_THAT(Publish(second, "table", "lost"), IsCommitted());
+  cluster.CrashNode(writer_);
+  std::vector<std::string> lost_keys = ListSegments(log_);
+  std::erase_if(lost_keys, [&](const std::string& key) { return key <= keys.back(); });
+  DeleteObjects(lost_keys);
+  ASSERT_LT(first.pool().guard->GetAcknowledgedPosition(log_),
+            second.pool().guard->GetAcknowledgedPosition(log_));
+  const auto outcome = SpawnFuture(
+      first.tasks(),
+      first.core().Commit(
+          {{Put{.namespace_name = "table", .name = "lost", .upload = {}, .is_empty = true}}}));
+  second.runtime().PauseMachine();
+  RunFor(200ms);
+  second.runtime().Resume();
+  EXPECT_EQ(first.Run(outcome.Take())->kind, OutcomeKind::kUnresolved);
+  ExpectRepairListsTheLoss();
+}
+
 TEST_F(LostEndTest, CommandAsksTheWitnessesBeforeItReadsTheStore) {
   PublishThroughWitnessAndLoseIt();
   EXPECT_EQ(ResolveLostPart(cluster.StartNode("command", NodeMode::kTransient)),
