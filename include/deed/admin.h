@@ -37,6 +37,7 @@ enum class FsckProblemKind {
   kLostReceipts,    // Archived receipts are unreadable, so their operations are unresolved.
   kDamagedCopy,     // One of the two copies of a catalog run is damaged or missing.
   kMisplacedPart,   // A shard has a part whose name belongs to another shard.
+  kHiddenPart,      // A join of release 0.5.0 has hidden a part that no record has removed.
 };
 
 // Returns the snake_case name of `kind`, such as "missing_object".

@@ -14,7 +14,7 @@ disjoint names, so those shadows hid the parts that another shard had bound.
 - For pools that have such entries already, a move narrows each run and each shadow to the range of its source. That range is empty for a shard outside the generation.
 - fsck reports a bound part outside its shard's range as `misplaced_part`. For a removed entry it only logs a warning, since no call sees it and the next move omits it.
 
-**Not recoverable.** Parts that a join of 0.5.0 has already hidden stay hidden. Their stale shadows are then within the joined shard's range, and look like removals.
+Parts that a join of 0.5.0 has already hidden [need a repair](parts_hidden_by_older_join_stay_absent.md).
 
 **Cost, by reasoning.** The runs of a split table are now rewritten once after each join or transfer, as they are after a split.
 

@@ -1,4 +1,4 @@
-# A discard leaves a transaction across namespaces half applied (open)
+# A discard leaves a transaction across namespaces half applied
 
 **Found by** damage seeds 505451 and 72028233, and the model-run `repair` test, on 0.3.0.
 
@@ -7,7 +7,7 @@ After `deed repair --discard-lost`, neither part exists. The repair lists both n
 
 **Cause.** Each shard stores only its own share of a transaction.
 
-**Why no complete fix exists.** The repair would have to redo the lost share, or undo the intact one.
+**Why no complete fix exists.** Whatever the records hold, the repair would have to redo the lost share, or undo the intact one.
 
 - The manifest and the small files of the new part were only in the lost records, so nothing can redo that share.
 - The removed part is deleted after the retention period, and damage can be found later than that. Then nothing can undo the other share.
@@ -27,4 +27,25 @@ A removed part whose bytes are deleted is now listed by its name. `tests/repair/
   unresolved intents were copied. The other three passed once the partner links identified a share that no remaining record names.
 - A check in the damage scenario was tried first, but none of 1,500 seeds reached a copy, since it damages only one object.
 
-**Test.** The script is expected to fail. `DiscardTest` covers the mitigation.
+## The undo
+
+The repair now moves those copies back if it can prove that this duplicates no row (`ListUndoableTries`, `UndoTries`). [The manual](../../docs/cli.md#divided-transactions) lists the conditions.
+
+| Question | Evidence |
+|---|---|
+| Is the other share really lost, and not in a checkpoint? | The damaged shard's partner link from before its first lost record is older than the transaction. |
+| Has a remaining part of that shard got the rows? | A merge binds its output before it removes its sources. So either an intact record removes a part of the lost range, or the output lies between two losses. Both prevent the undo. |
+| Has a lost record moved the rows elsewhere? | That would be another divided transaction, with a share that binds a part. The partner numbers show that the repair has seen all of them. |
+| Is the name still free in the intact table? | The undo is a transaction with the drop fence of a restore (S101). |
+
+The undo follows the discard, since the lost objects can be restored until then. A repair that crashes between the two leaves the copies.
+
+## What stays open
+
+`repair_leaves_moved_part_in_both_namespaces` is expected to fail. Its lost share was the removal, so the rows exist twice, and no intact record names the removed part. An undo would have to remove an intact part, although
+the lost share may have held other rows. The names of the other shares in each intent would let the repair complete this case while the intent is stored. That was not built.
+
+No record format covers the rest. Let a transaction remove part *a* of one table, and bind *b* in another. Let the retention period pass, so that *a* and all records of the transaction are deleted, and let the store then lose the
+checkpoint that has *b*. No object then has the manifest of *a* or of *b*, so neither direction is possible. Further copies of the checkpoint only raise the number of objects that must be lost.
+
+**Tests.** The script, `DiscardTest.UndoesARenameThatItsTargetHasLost` and `DiscardUndoTest.UndoesNoRenameOnWhichALaterChangeDepends`. The other cases of `DiscardTest` cover the copies.

@@ -41,6 +41,8 @@ std::string_view GetProblemName(FsckProblemKind kind) {
       return "damaged_copy";
     case FsckProblemKind::kMisplacedPart:
       return "misplaced_part";
+    case FsckProblemKind::kHiddenPart:
+      return "hidden_part";
   }
   return "unknown";
 }

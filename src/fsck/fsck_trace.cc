@@ -9,8 +9,10 @@
 #include "base/names.h"
 #include "catalog/internal_parts.h"
 #include "catalog/run_inheritance.h"
+#include "catalog/version.h"
 #include "format/shard_name.h"
 #include "fsck/fsck_catalog.h"
+#include "fsck/hidden_parts.h"
 #include "fsck/move_follower.h"
 #include "fsck/placement_check.h"
 #include "fsck/shard_group.h"
@@ -341,6 +343,22 @@ class Tracer {
         context_, loader, /*includes_dropped=*/true, add_parts, select_table,
         std::bind_front(&PlacementCheck::CheckShadow, &placement)));
     placement.Report(context_);
+    co_return co_await ReportHiddenParts(result.name(), loader.state());
+  }
+
+  Task<Status> ReportHiddenParts(const std::string& shard, const NamespaceState& state) {
+    const Result<std::vector<PartPointer>> parts = co_await FindHiddenParts(context_, state);
+    if (!parts.ok()) {  // The scan has just read these runs, so a compaction has replaced them.
+      co_return context_.IsDamage(parts.status()) ? Status() : parts.status();
+    }
+    for (const PartPointer& part : *parts) {
+      context_.AddProblem({.kind = FsckProblemKind::kHiddenPart,
+                           .message = "a join of release 0.5.0 has hidden this part; `deed repair` "
+                                      "copies it, and must precede --rebuild-index",
+                           .namespace_name = shard,
+                           .part_name = std::string(part->name()),
+                           .part_version = FormatVersion(part->version())});
+    }
     co_return Status();
   }
 

@@ -21,6 +21,8 @@ constexpr size_t kMaxRunningCompactionCount = 3;
 constexpr size_t kIndexesPerPrefetch = 32;
 constexpr Duration kCatalogStepTimeout = 60s;
 constexpr Duration kCatalogRetryDelay = 5s;
+// The try that waits for the scan holds locks in other shards.
+constexpr Duration kMaxPlacementScanWait = 1s;
 
 // Returns the position of the latest split, join or transfer, each of which replaces the runs.
 uint64_t GetInheritanceIndex(const ShardLeader& shard) {
@@ -198,6 +200,54 @@ Task<Status> CatalogMaintainer::RewriteShard(SessionPointer session, ShardLeader
     }
   }
   co_return co_await CompactTiers(session, shard, /*rewrites_all=*/true);
+}
+
+Task<Status> CatalogMaintainer::CheckPlacement(ShardLeaderPointer shard, TimePoint deadline) {
+  const ShardControl& control = shard->control();
+  const uint32_t generation = GetCurrentGeneration(control.map());
+  if (GetShardCount(control.map(), generation) == 1 || !control.IsInGeneration(generation) ||
+      control.map().generations().rbegin()->has_checked_placement() ||
+      shard->state().part_table().runs().empty()) {
+    co_return Status();
+  }
+  std::erase_if(placement_scans_, [](const auto& entry) {
+    return entry.first.expired() || (entry.second.IsReady() && !entry.second.Get().ok());
+  });
+  if (!placement_scans_.contains(shard)) {
+    runtime_.Count<"catalog.placement_scans">();
+    placement_scans_.emplace(shard, SpawnFuture(prefetches_, FindMisplacedName(shard)));
+  }
+  const auto scan = placement_scans_.at(shard);
+  const std::string name = QuoteText(FormatShardName(shard->namespace_name()));
+  if (!co_await scan.Wait(std::min(deadline, runtime_.GetTime() + kMaxPlacementScanWait)) ||
+      !scan.Get().ok()) {
+    co_return MakeError(StatusCode::kUnavailable,
+                        "{} must check the parts that an earlier release has stored first", name);
+  }
+  const std::optional<std::string>& part_name = *scan.Get();
+  co_return part_name
+      ? MakeError(StatusCode::kUnavailable,
+                  "{} has parts whose names belong to other shards, such as {}; run deed fsck",
+                  name, QuoteText(*part_name))
+      : Status();
+}
+
+Task<Result<std::optional<std::string>>> CatalogMaintainer::FindMisplacedName(
+    ShardLeaderPointer shard) {
+  const pb::ShardMap map = shard->control().map();
+  std::optional<std::string> name;
+  const auto check_parts = [&](std::vector<PartPointer> parts) -> Task<Status> {
+    for (const PartPointer& part : parts) {
+      if (!name && GetShardOfName(map, GetCurrentGeneration(map), part->name()) !=
+                       shard->control().number()) {
+        name = part->name();
+      }
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await reader_.ScanParts(
+      shard->state().part_table(), {.needs_contents = false}, check_parts, kNoDeadline));
+  co_return name;
 }
 
 Task<Status> CatalogMaintainer::FlushShards(SessionPointer session,

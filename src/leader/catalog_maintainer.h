@@ -1,6 +1,10 @@
 #pragma once
 
+#include <map>
+#include <memory>
+#include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "catalog/compaction_plan.h"
@@ -29,6 +33,11 @@ class CatalogMaintainer {
   // removed or moved to another shard before the call.
   Task<Status> RewriteShard(SessionPointer session, ShardLeaderPointer shard);
 
+  // Succeeds if a split, a join or a transfer would omit no bound part of `shard` (S116). Unless
+  // its generation proves that, the first call starts a scan of the shard, and each waits for it
+  // briefly.
+  Task<Status> CheckPlacement(ShardLeaderPointer shard, TimePoint deadline);
+
  private:
   // The runs of one record, and the holds of their packs (S19).
   struct StoredRuns {
@@ -43,6 +52,8 @@ class CatalogMaintainer {
   void SelectLargestShards(const LogSession& session,
                            std::vector<ShardLeaderPointer>& shards) const;
   Task<> ReportFailure(Task<Status> task);
+  // Returns the first name of a bound part that belongs to another shard, if there is one.
+  Task<Result<std::optional<std::string>>> FindMisplacedName(ShardLeaderPointer shard);
   Task<Status> PrefetchIndexes(ShardLeaderPointer shard);
   Task<Status> FlushShards(SessionPointer session, std::vector<ShardLeaderPointer> shards);
   Task<Status> CompactTiers(SessionPointer session, ShardLeaderPointer shard, bool rewrites_all);
@@ -62,6 +73,10 @@ class CatalogMaintainer {
   OwnLog& own_log_;
   CatalogReader& reader_;
   Uploader uploader_;
+  // The results of FindMisplacedName. Only a repair changes one, and it ends the shard's term.
+  std::map<std::weak_ptr<ShardLeader>, Future<Result<std::optional<std::string>>>,
+           std::owner_less<>>
+      placement_scans_;
   TaskScope prefetches_{runtime_};
   TaskScope flushes_{runtime_};
   TaskScope compactions_{runtime_};

@@ -28,6 +28,7 @@
 #include "repair/share_repair.h"
 #include "repair/shared_transactions.h"
 #include "repair/term_directory.h"
+#include "repair/transaction_undo.h"
 #include "repair/unloaded_evidence.h"
 #include "replica/replica_loader.h"
 
@@ -369,6 +370,9 @@ class NamespaceRepair {
     DEED_CO_ASSIGN_OR_RETURN(std::vector<UnboundPart> unaccounted_parts,
                              co_await moves_->CompleteMoves(transactions));
     std::ranges::move(unaccounted_parts, std::back_inserter(removed_parts_));
+    if (removed_parts_.empty()) {  // Otherwise a completed share or a move has lost parts too.
+      undoable_try_ids_ = transactions.ListUndoableTries();
+    }
     has_divided_transaction_ = !removed_parts_.empty() ||
                                !transactions.ListDividedTries().empty() ||
                                HasLossInSplitNamespace();
@@ -441,8 +445,10 @@ class NamespaceRepair {
     // S108: the copies precede the discard, after which no repair finds the transactions again.
     DEED_CO_RETURN_IF_ERROR(co_await ExecuteMoves(std::move(lost_namespace_moves)));
     DEED_CO_RETURN_IF_ERROR(
-        co_await CopyRemovedParts(context_, std::move(removed_parts_), progress_.discarded_losses));
-    co_return co_await ExecuteMoves(std::move(moves));
+        co_await CopyRemovedParts(context_, removed_parts_, progress_.discarded_losses));
+    DEED_CO_RETURN_IF_ERROR(co_await ExecuteMoves(std::move(moves)));
+    // Until the discard, the lost objects can return, and an undo would then duplicate the parts.
+    co_return co_await UndoTries(context_, undoable_try_ids_, removed_parts_);
   }
 
   // A node of 0.3.0 may have sealed a gap. Its namespaces are then readable, without the later
@@ -497,6 +503,7 @@ class NamespaceRepair {
   bool has_divided_transaction_ = false;  // Also one that only the links show.
   std::optional<MoveRepair> moves_;       // Of `plans_`.
   std::set<uint64_t> ended_try_ids_;
+  std::set<uint64_t> undoable_try_ids_;
 };
 
 }  // namespace

@@ -77,24 +77,12 @@ std::optional<pb::RunSet> FindTransferredRuns(const pb::Change& change,
   return std::nullopt;
 }
 
-std::string GetCopyName(const UnboundPart& removed) {
-  const auto format_name = [&](std::string_view name) {
-    return fmt::format("{}/{}/{}", removed.namespace_name, name,
-                       FormatVersion(removed.part->version()));
-  };
-  const std::string name = format_name(removed.part->name());
-  return name.size() <= kMaxPartNameBytes
-             ? name
-             : format_name(EncodeHex(ViewBytes(ComputeSha256(removed.part->name()))));
-}
-
 RepairAction DescribeCopy(const UnboundPart& removed) {
-  return {
-      GetBindingKey(kLostNamespace),
-      fmt::format(
-          "copy part {}, which a divided transaction has removed from namespace {}, to {} in {}",
-          QuoteText(removed.part->name()), QuoteText(removed.namespace_name),
-          QuoteText(GetCopyName(removed)), kLostNamespace)};
+  return {GetBindingKey(kLostNamespace),
+          fmt::format("copy part {}, which {} has removed from namespace {}, to {} in {}",
+                      QuoteText(removed.part->name()), removed.remover,
+                      QuoteText(removed.namespace_name), QuoteText(GetCopyName(removed)),
+                      kLostNamespace)};
 }
 
 // Reads the extents of one manifest in batches, and uploads them again.
@@ -191,9 +179,10 @@ class RemovedPartCopier {
     DEED_CO_ASSIGN_OR_RETURN(std::optional<Upload> upload,
                              co_await copy.StageContent(part.content()));
     if (!upload) {
-      losses_.push_back({removed.namespace_name, part.name(), FormatVersion(part.version()),
-                         GetBindingKey(kLostNamespace),
-                         "a divided transaction has removed this part, and its bytes are deleted"});
+      losses_.push_back(
+          {removed.namespace_name, part.name(), FormatVersion(part.version()),
+           GetBindingKey(kLostNamespace),
+           fmt::format("{} has removed this part, and its bytes are deleted", removed.remover)});
       co_return Status();
     }
     Put put{.namespace_name = kLostNamespace,
@@ -227,6 +216,17 @@ class RemovedPartCopier {
 
 }  // namespace
 
+std::string GetCopyName(const UnboundPart& removed) {
+  const auto format_name = [&](std::string_view name) {
+    return fmt::format("{}/{}/{}", removed.namespace_name, name,
+                       FormatVersion(removed.part->version()));
+  };
+  const std::string name = format_name(removed.part->name());
+  return name.size() <= kMaxPartNameBytes
+             ? name
+             : format_name(EncodeHex(ViewBytes(ComputeSha256(removed.part->name()))));
+}
+
 Task<Result<std::vector<UnboundPart>>> FindRemovedParts(FsckContext& context,
                                                         TermDirectory& directory,
                                                         const SharedTransactions& transactions,
@@ -251,8 +251,13 @@ Task<Result<std::vector<UnboundPart>>> FindRemovedParts(FsckContext& context,
         transferred_runs.emplace_back(change.namespace_name(), *std::move(runs));
       }
       for (const pb::Part& part : change.removed()) {
-        if (try_ids.contains(change.try_id())) {
-          AddPart(change.namespace_name(), SerializePart(part), parts);
+        if (try_ids.contains(change.try_id()) && !IsInternalName(part.name())) {
+          parts.push_back(
+              {.namespace_name = std::string(GetNamespaceOfShard(change.namespace_name())),
+               .part = SerializePart(part),
+               .try_id = change.try_id(),
+               .shard_number = GetShardNumber(change.namespace_name()),
+               .position = change.last_index()});
         }
       }
     }
@@ -281,7 +286,8 @@ Task<Status> CopyRemovedParts(RepairContext& context, std::vector<UnboundPart> p
   RemovedPartCopier copier(context);
   DEED_CO_RETURN_IF_ERROR(co_await copier.Run(std::move(parts)));
   std::ranges::copy(copier.losses(), std::back_inserter(losses));
-  co_return co_await AnnounceDiscards(context, copier.losses());
+  co_return context.options.discards_lost ? co_await AnnounceDiscards(context, copier.losses())
+                                          : Status();
 }
 
 }  // namespace deed

@@ -23,6 +23,7 @@
 #include "pool/unloaded_directory.h"
 #include "repair/catalog_repair.h"
 #include "repair/control_repair.h"
+#include "repair/hidden_part_repair.h"
 #include "repair/loss_lists.h"
 #include "repair/lost_data.h"
 #include "repair/namespace_repair.h"
@@ -186,7 +187,12 @@ Task<Result<bool>> RepairProblems(RepairContext& context, const FsckReport& chec
   // S31: the counts are invalid from the first of these changes until the rebuild.
   DEED_CO_RETURN_IF_ERROR(co_await StopCollectorForRepair(context));
   DEED_CO_RETURN_IF_ERROR(co_await RepairLogRegisters(context));
-  co_return co_await RepairNamespaces(context, std::move(shards_with_lost_runs));
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_complete,
+                           co_await RepairNamespaces(context, std::move(shards_with_lost_runs)));
+  if (is_complete) {
+    DEED_CO_RETURN_IF_ERROR(co_await RepairHiddenParts(context, check.problems));
+  }
+  co_return is_complete;
 }
 
 // Returns true if `check` has damage outside file data that `treated_keys` lacks, and adds it.

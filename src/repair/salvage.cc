@@ -22,6 +22,33 @@ namespace {
 
 using TermState = pb::Checkpoint::TermState;
 
+// Returns false if `change`, which follows the loss, may depend on a part that a lost record has
+// bound.
+bool AddLaterChange(const pb::Change& change, uint64_t exact_index, IsolatedLoss& loss) {
+  if (change.dropped_prefix_digests_size() > 0 || change.has_drop_list() || change.is_move() ||
+      change.is_transfer() || change.has_catalog_edit() || change.span_mappings_size() > 0) {
+    return false;
+  }
+  for (const pb::Part& part : change.removed()) {
+    const uint64_t index = part.version().index();
+    if (!IsInternalName(part.name()) && index > exact_index &&
+        !loss.later_indexes.contains(index)) {
+      return false;
+    }
+  }
+  for (const pb::Part& part : change.added()) {
+    if (!IsInternalName(part.name())) {
+      loss.later_indexes.insert(part.version().index());
+    } else if (pb::Intent intent; part.name().starts_with(kIntentPrefix)) {
+      ParseControlPart(*SerializePart(part), intent);
+      if (intent.removed().ByteSizeLong() > 0) {  // Its resolution may be missing.
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
 class Salvager {
  public:
   Salvager(FsckContext& context, TermLocations locations)
@@ -92,8 +119,22 @@ class Salvager {
     if (salvage.losses.empty()) {
       salvage.exact_index = salvage.replica.state().last_index();
     }
+    // A part from between two losses may be the output of a merge whose sources a lost record
+    // removed.
+    if (salvage.isolated_loss && !salvage.isolated_loss->later_indexes.empty()) {
+      salvage.isolated_loss.reset();
+    }
     salvage.losses.push_back(
         {.namespace_name = name_, .object_key = std::move(key), .message = std::move(message)});
+  }
+
+  void CheckLossIsIsolated(const pb::Segment& segment, Salvage& salvage) const {
+    for (const pb::Change& change : segment.changes()) {
+      if (salvage.isolated_loss && change.namespace_name() == name_ &&
+          !AddLaterChange(change, salvage.exact_index, *salvage.isolated_loss)) {
+        salvage.isolated_loss.reset();
+      }
+    }
   }
 
   void RecordUnusableCheckpoint(const PartialLog& log, uint64_t number) {
@@ -235,6 +276,7 @@ class Salvager {
       if (slot > position) {
         if (salvage.losses.empty()) {
           salvage.exact_time_ms = salvage.replica.state().timeline().GetLastTimeMs();
+          salvage.isolated_loss = IsolatedLoss{salvage.replica.state().partners()};
         }
         AddLoss(position < log.head().floor() && !damaged_key_.empty()
                     ? damaged_key_
@@ -249,6 +291,9 @@ class Salvager {
         }
         DEED_CO_RETURN_IF_ERROR(
             co_await LoadSegments(context_.pool.runtime, record, salvage.replica));
+        for (const SegmentPointer& applied : record) {
+          CheckLossIsIsolated(*applied, salvage);
+        }
         record.clear();
       }
     }

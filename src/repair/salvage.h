@@ -2,6 +2,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +26,13 @@ struct TermLocations {
   bool has_outdated_map = false;  // The other shards show a split or a join that this one lacks.
 };
 
+// One range of lost records, of which no later record shows or needs an effect. So no remaining
+// part has the rows of a part that they have bound.
+struct IsolatedLoss {
+  PartnerTable partners;                  // Those before the first lost record.
+  std::set<uint64_t> later_indexes = {};  // Of the versions that the later records have bound.
+};
+
 struct Salvage {
   ShardReplica replica;                 // At the end of the last term.
   std::vector<RepairLoss> losses = {};  // Empty if `replica` is exact.
@@ -34,6 +43,7 @@ struct Salvage {
   LogId last_log = {};         // Of the last stored term.
   // A delta has lost a section after its first, whose partner links thus prove no change (S74).
   bool has_incomplete_delta = false;
+  std::optional<IsolatedLoss> isolated_loss = {};  // Set if `losses` is one.
 };
 
 // Prefers an exact state, from an older checkpoint or an earlier term if necessary. Otherwise

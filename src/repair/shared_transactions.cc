@@ -57,7 +57,7 @@ void SharedTransactions::AddSalvage(const Salvage& salvage) {
   const std::string& shard = salvage.replica.id().namespace_name();
   if (!salvage.losses.empty()) {
     damaged_shards_[shard] = {salvage.losses.front().object_key, salvage.exact_time_ms,
-                              salvage.has_incomplete_delta};
+                              salvage.has_incomplete_delta, salvage.isolated_loss};
   }
   partners_[shard] = salvage.replica.state().partners();
   for (const auto& [name, part] : salvage.replica.state().parts()) {
@@ -242,6 +242,84 @@ std::set<uint64_t> SharedTransactions::ListDividedTries() const {
     }
   }
   return try_ids;
+}
+
+bool SharedTransactions::FollowsExactLink(const std::string& damaged, const std::string& shard,
+                                          const pb::Intent& intent) const {
+  const PartnerTable& partners = damaged_shards_.at(damaged).isolated_loss.value().partners;
+  const PartnerTable::Entry* own = partners.Find(ComputePartnerId(shard));
+  pb::PartnerLink link;
+  link.set_time_ms(intent.time_ms());
+  link.set_operation_id(intent.operation_id());
+  return std::ranges::count(intent.partner_ids(), ComputePartnerId(damaged)) > 0 &&
+         partners.Find(kAnyPartner) == nullptr &&
+         (own == nullptr || HasEarlierTransaction(own->link, link));
+}
+
+bool SharedTransactions::IsUndoable(const Try& transaction) const {
+  std::set<std::string_view> namespace_names;
+  std::vector<std::pair<std::string, const pb::Intent*>> intact_shares;
+  for (const auto& [shard, share] : transaction.shares) {
+    if (damaged_shards_.contains(shard) ? share.intent.has_value()
+                                        : !share.intent || !share.is_resolved) {
+      return false;
+    }
+    if (share.intent) {
+      namespace_names.insert(GetNamespaceOfShard(shard));
+      intact_shares.emplace_back(shard, &*share.intent);
+    }
+  }
+  const auto is_undoable = [&](const auto& share) {
+    const pb::Intent& intent = *share.second;
+    const auto is_lost = [&](const std::string& damaged) {
+      return FollowsExactLink(damaged, share.first, intent);
+    };
+    // Each shard of another namespace has lost the transaction, and each of this one is known.
+    return intent.has_staged_count() && intent.staged_count() == 0 &&
+           intent.removed().prefixes().empty() && !intent.has_properties() && !intent.has_map() &&
+           !intent.has_transfer() &&
+           intact_shares.size() == std::max<size_t>(intent.share_count(), 1) &&
+           !intent.partner_ids().empty() &&
+           std::ranges::count_if(std::views::keys(damaged_shards_), is_lost) ==
+               intent.partner_ids_size();
+  };
+  return transaction.is_committed && namespace_names.size() == 1 &&
+         std::ranges::all_of(intact_shares, is_undoable);
+}
+
+bool SharedTransactions::HasAllLaterTries(const std::string& damaged,
+                                          const std::string& shard) const {
+  const PartnerTable::Entry* own =
+      damaged_shards_.at(damaged).isolated_loss.value().partners.Find(ComputePartnerId(shard));
+  const PartnerTable::Entry* other = partners_.at(shard).Find(ComputePartnerId(damaged));
+  const uint64_t later_count =
+      std::ranges::count_if(std::views::values(tries_), [&](const Try& transaction) {
+        const auto share = transaction.shares.find(shard);
+        return transaction.is_committed && share != transaction.shares.end() &&
+               share->second.is_resolved && share->second.intent &&
+               FollowsExactLink(damaged, shard, *share->second.intent);
+      });
+  return other != nullptr &&
+         other->link.last_number() == (own == nullptr ? 0 : own->link.last_number()) + later_count;
+}
+
+std::set<uint64_t> SharedTransactions::ListUndoableTries() const {
+  for (const auto& [damaged, damage] : damaged_shards_) {
+    // The shards of one namespace have no links that would show their transactions.
+    if (!damage.isolated_loss || GetShardNumber(damaged) != 0) {
+      return {};
+    }
+    for (const std::string& shard : std::views::keys(partners_)) {
+      if (GetNamespaceOfShard(shard) != GetNamespaceOfShard(damaged) &&
+          HasLostLink(damaged, shard) && !HasAllLaterTries(damaged, shard)) {
+        return {};
+      }
+    }
+  }
+  // Another divided try may have taken the rows of a lost part elsewhere.
+  std::set<uint64_t> try_ids = ListDividedTries();
+  const auto is_undoable = [this](uint64_t try_id) { return IsUndoable(tries_.at(try_id)); };
+  return std::ranges::all_of(try_ids, is_undoable) ? try_ids : std::set<uint64_t>();
 }
 
 std::vector<SharedTransactions::CompletableTry> SharedTransactions::ListCompletableTries() const {

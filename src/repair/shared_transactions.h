@@ -40,6 +40,11 @@ class SharedTransactions {
   // Returns the ids of those transactions, and of such transactions within one namespace.
   std::set<uint64_t> ListDividedTries() const;
 
+  // Returns the ids of the divided tries if an undo of their intact shares leaves the pool as if
+  // they had never run, and otherwise none. Those shares must only have removed names, the others
+  // must be provably lost, and nothing that remains may depend on them.
+  std::set<uint64_t> ListUndoableTries() const;
+
   // Omits the moves, and the drops, whose undo only a leader's resolution creates.
   std::vector<CompletableTry> ListCompletableTries() const;
 
@@ -56,6 +61,7 @@ class SharedTransactions {
     std::string object_key;
     uint64_t exact_time_ms = 0;
     bool has_incomplete_delta = false;
+    std::optional<IsolatedLoss> isolated_loss = {};
 
     // Returns false if a transaction with `time_ms` precedes every lost record.
     bool MayHaveLost(uint64_t time_ms) const;
@@ -85,6 +91,14 @@ class SharedTransactions {
                       const pb::Intent& intent) const;
   bool LacksTransaction(const std::string& shard, uint64_t partner_id,
                         const pb::PartnerLink& other) const;
+  // Returns true if the transaction of `intent`, a share of `shard`, follows all those that
+  // `damaged` had with `shard` before its isolated loss.
+  bool FollowsExactLink(const std::string& damaged, const std::string& shard,
+                        const pb::Intent& intent) const;
+  bool IsUndoable(const Try& transaction) const;
+  // Returns true if intact records of `shard` show all its transactions with `damaged` since that
+  // link.
+  bool HasAllLaterTries(const std::string& damaged, const std::string& shard) const;
   // Returns the number of transactions with that partner that `shard` has still to resolve.
   uint64_t CountDecidedIntents(const std::string& shard, uint64_t partner_id) const;
 

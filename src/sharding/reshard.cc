@@ -124,7 +124,9 @@ Task<Status> RunReshard(const CommitTry::Dependencies& dependencies, SessionPoin
   DEED_CHECK(plan.shard_count >= 1 && plan.shard_count <= kMaxShardCount);
   const pb::ShardMap old_map = home->control().map();
   pb::ShardMap map = old_map;
-  map.add_generations()->set_shard_count(plan.shard_count);
+  pb::ShardMap::Generation& generation = *map.add_generations();
+  generation.set_shard_count(plan.shard_count);
+  generation.set_has_checked_placement(true);
   map.set_leader_capacity(static_cast<float>(plan.leader_capacity));
   CommitTry commit_try(dependencies, session, home);
   ShareMap& shares = commit_try.shares();

@@ -1,9 +1,12 @@
 // Deferred drops beside splits, joins and transfers (S37, S116, S152), on virtual time.
+#include "catalog/internal_parts.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
 #include "fsck/fsck.h"
 #include "leader/catalog_maintainer.h"
 #include "node/node_components.h"
+#include "repair/removed_parts.h"
+#include "repair/repair.h"
 #include "service/restore.h"
 #include "tests/node/cluster_fixture.h"
 
@@ -136,8 +139,75 @@ class PendingDropTest : public ::testing::Test {
     for (const uint32_t number : {1, 2}) {
       StoreMisplacedParts(number, names, /*is_purged=*/true);
     }
+    ForgetPlacementCheck();
     FlushShard(GetShard("table", 2));  // Shard 1 keeps its shadows resident.
     return ListNames(*node_, "table");
+  }
+
+  // Gives "table" the runs of a join of release 0.5.0. Its second source had no name of its own,
+  // but misplaced parts with `names`, and their shadows.
+  void HideParts(const std::vector<std::string>& names, bool flushes_shadows) {
+    const ShardLeaderPointer shard = GetShard("table", 0);
+    FlushShard(shard);
+    const uint64_t own_tier = shard->state().part_table().runs().tiers().front().GetNumber();
+    Change addition = shard->CreateChange();
+    Change removal = shard->CreateChange();
+    for (const std::string& name : names) {
+      pb::Part part;
+      part.set_name(name);
+      part.mutable_version()->set_index(1'000'000);
+      removal.removed.push_back(addition.added.emplace_back(SerializePart(part)));
+    }
+    addition.header.set_is_relocation(true);
+    removal.header.set_is_relocation(true);
+    GetOwnLog().GetSession()->Append({.changes = {std::move(addition)}});
+    FlushShard(shard);
+    Change join = shard->CreateChange();
+    pb::CatalogEdit& edit = *join.header.mutable_catalog_edit();
+    for (const CatalogRunPointer& run : shard->state().part_table().runs().GetRuns()) {
+      *edit.add_removed_runs() = *run;
+      auto& inheritance = *(*edit.add_added_runs() = *run).mutable_inheritance();
+      inheritance.set_first_hash(run->tier() > own_tier ? UINT32_MAX : 0);
+      inheritance.set_last_hash(run->tier() > own_tier ? UINT32_MAX : UINT32_MAX - 1);
+      inheritance.set_bound_index(shard->state().last_index());
+    }
+    GetOwnLog().GetSession()->Append({.changes = {std::move(removal)}});
+    GetOwnLog().GetSession()->Append({.changes = {std::move(join)}});
+    if (flushes_shadows) {
+      FlushShard(shard);
+    }
+    RunFor(10s);
+  }
+
+  // Makes the current generation of "table" one of release 0.5.0.
+  void ForgetPlacementCheck() {
+    for (const uint32_t number : {0, 1, 2}) {
+      const ShardLeaderPointer shard = GetShard("table", number);
+      pb::ShardMap map = shard->control().map();
+      map.mutable_generations()->rbegin()->clear_has_checked_placement();
+      Change change = shard->CreateChange();
+      change.header.set_is_relocation(true);
+      change.removed.push_back(shard->state().FindPart(kMapPartName));
+      change.added.push_back(CreateControlPart(kMapPartName, map));
+      GetOwnLog().GetSession()->Append({.changes = {std::move(change)}});
+    }
+  }
+
+  Result<RepairReport> RepairPool(const RepairOptions& options) {
+    sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
+    Result<RepairReport> report = admin.Run(RepairStoredObjects(admin.pool(), options, 30s));
+    cluster_.CrashNode(admin);
+    return report;
+  }
+
+  std::vector<std::string> FindHiddenNames() {
+    std::vector<std::string> names;
+    for (const FsckProblem& problem : FindProblems()) {
+      if (problem.kind == FsckProblemKind::kHiddenPart) {
+        names.push_back(problem.part_name);
+      }
+    }
+    return names;
   }
 
   sim::Cluster cluster_{{.latency = kS3Latency}};
@@ -264,7 +334,65 @@ TEST_F(PendingDropTest, AJoinIgnoresTheMisplacedShadowsOfAnEarlierRelease) {
   EXPECT_THAT(FindProblems(), IsEmpty());
   EXPECT_EQ(GetCounter("fsck.misplaced_shadows"), 20);
   JoinTable("table");
+  EXPECT_EQ(GetCounter("catalog.placement_scans"), 2);
   EXPECT_EQ(ListNames(*node_, "table"), names);
+  EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
+TEST_F(PendingDropTest, NoMoveOmitsAMisplacedPartBeforeARepairHasCopiedIt) {
+  InsertParts("table", "first", 1);
+  SplitTable("table");
+  StoreMisplacedParts(1, {"a", "b", "c", "d", "e", "f", "g", "h"}, /*is_purged=*/false);
+  ForgetPlacementCheck();
+  const std::vector<std::string> names = ListNames(*node_, "table");
+  ASSERT_GT(names.size(), 1);
+  const Outcome rename = Commit(*node_, {{RenameNamespace{"table", "other"}}, std::nullopt, 3s});
+  EXPECT_THAT(rename.message, ::testing::HasSubstr("run deed fsck"));
+  ASSERT_THAT(Commit(*node_, {{SetProperties{"table", {{}, 1}, std::nullopt, true}}}),
+              IsCommitted());
+  RunFor(1min);
+  EXPECT_THAT(RepairPool({})->remaining_problems, SizeIs(1));
+  RunFor(1min);
+  EXPECT_EQ(GetCounter("shard.joins"), 0);
+  EXPECT_EQ(ListNames(*node_, "table"), names);
+
+  const Result<RepairReport> report = RepairPool({.discards_lost = true});
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_THAT(report->remaining_problems, IsEmpty());
+  EXPECT_THAT(ListNames(*node_, kLostNamespace), SizeIs(names.size() - 1));
+  InsertParts("table", "later", 8);
+  RunFor(1min);
+  EXPECT_EQ(GetCounter("shard.joins"), 1);
+  EXPECT_THAT(ListNames(*node_, "table"), SizeIs(9));
+  EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
+TEST_F(PendingDropTest, FsckNamesTheHiddenPartsThatNoLaterChangeHasReplaced) {
+  InsertParts("table", "q", 100);
+  InsertParts("table", "p", 2);
+  InsertParts("table", "r", 2);
+  HideParts({"other", "p0000", "p0001", "r0000", "r0001"}, /*flushes_shadows=*/true);
+  ASSERT_THAT(ListNames(*node_, "table"), SizeIs(100));
+  ASSERT_THAT(Commit(*node_, {{Remove{"table", "q0000"}}}), IsCommitted());
+  EXPECT_THAT(FindHiddenNames(), ElementsAre("p0000", "p0001", "r0000", "r0001"));
+  InsertParts("table", "p", 1);
+  InsertParts("table", "r", 1);
+  ASSERT_THAT(Commit(*node_, {{Drop{"table", "p"}}}), IsCommitted());
+  EXPECT_THAT(FindHiddenNames(), ElementsAre("r0001"));
+}
+
+TEST_F(PendingDropTest, ARepairCopiesTheHiddenPartsBeforeItFreesTheirBytes) {
+  const std::vector<std::string> names = InsertParts("table", "q", 100);
+  HideParts(InsertParts("table", "p", 2), /*flushes_shadows=*/false);
+  const Result<RepairReport> report = RepairPool({});
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_THAT(report->losses, IsEmpty());
+  EXPECT_THAT(report->remaining_problems, IsEmpty());
+  RunFor(2min);
+  EXPECT_EQ(ListNames(*node_, "table"), names);
+  const std::vector<std::string> copies = ListNames(*node_, kLostNamespace);
+  ASSERT_THAT(copies, SizeIs(2));
+  EXPECT_EQ(ReadContent(kLostNamespace, copies[1]), "tablep0001");
   EXPECT_THAT(FindProblems(), IsEmpty());
 }
 

@@ -18,8 +18,9 @@ class DiscardCluster : public RepairCluster {
   }
 
   // Renames a new part with `files` from `source` into `target`, which loses its records of that.
+  // The default of `later_mutations` has a drop in `target`, which prevents an undo.
   void LoseRename(const std::string& source, const std::string& target, const sim::FileMap& files,
-                  const std::string& name = "part") {
+                  const std::string& name = "part", std::vector<Mutation> later_mutations = {}) {
     sim::SimNode& source_leader = cluster.StartNode(source);
     sim::SimNode& target_leader = cluster.StartNode(target);
     ASSERT_THAT(
@@ -34,6 +35,10 @@ class DiscardCluster : public RepairCluster {
       return Commit(source_leader, {{Rename{source, name, name, target}}});
     });
     ASSERT_THAT(Publish(target_leader, target, "later"), IsCommitted());
+    if (later_mutations.empty()) {
+      later_mutations = {Drop{target, "later", true}, CreatePut(target_leader, target, "later")};
+    }
+    ASSERT_THAT(Commit(target_leader, {std::move(later_mutations)}), IsCommitted());
     cluster.CrashNode(source_leader);
     cluster.CrashNode(target_leader);
     DeleteObjects(keys);
@@ -82,6 +87,40 @@ TEST_F(DiscardTest, CopyOfTheRemovedPartOutlastsTheCollector) {
   RunFor(2min);
   EXPECT_TRUE(ReadCopies("source/part/") == std::vector{files});
   EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
+TEST_F(DiscardTest, UndoesARenameThatItsTargetHasLost) {
+  LoseRename("source", "target", small_files, "part", {Remove{"target", "earlier"}});
+  EXPECT_THAT(GetLostNames(Repair(kDiscard)), ElementsAre("source/", "target/"));
+  EXPECT_THAT(ListStoredNames("target"), ElementsAre("later"));
+  EXPECT_THAT(ListStoredNames(kLostNamespace), IsEmpty());
+  GetConfig().options.collector = {.interval = 1s, .retention = 0s};
+  sim::SimNode& node = cluster.StartNode("collector");
+  RunFor(2min);
+  const Result<Part> part = node.Run(node.core().Resolve({"source", "part"}));
+  ASSERT_TRUE(part.ok());
+  EXPECT_EQ(part->attributes, (Attributes{{"key", "value"}}));
+  EXPECT_EQ(part->info.sequence, 1);
+  EXPECT_EQ(*node.Run(node.ReadFiles(*part)), small_files);
+  EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
+TEST(DiscardUndoTest, UndoesNoRenameOnWhichALaterChangeDepends) {
+  const std::vector<std::vector<Mutation>> mutations = {
+      {Rename{"target", "part", "merged"}},
+      {Rename{"target", "part", "moved", "source"}},
+      {Remove{"target", "part"}},
+      {Drop{"source", "p"}, Clone{"target", "later", "other", "source"}},
+      {Clone{"target", "later", "part", "source"}},
+      {SetProperties{"source", {{{"schema", "2"}}}, std::nullopt, true}},
+      {DeleteNamespace{"source"}}};
+  for (size_t index = 0; index < mutations.size(); ++index) {
+    SCOPED_TRACE(index);
+    DiscardCluster pool;
+    pool.LoseRename("source", "target", pool.small_files, "part", mutations[index]);
+    pool.Repair(kDiscard);
+    EXPECT_THAT(pool.ReadCopies("source/part/"), ElementsAre(pool.small_files));
+  }
 }
 
 TEST_F(DiscardTest, CopiesAPartWithTheLongestName) {
