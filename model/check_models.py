@@ -39,7 +39,9 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "min_revision.pml": [[]],
     "disk_cache.pml": [[]],
     "shard_map.pml": [[]],
-    "tables.pml": [[f"SCENARIO_{name}"] for name in ("PROPERTIES", "SEQUENCE", "EXPIRY", "VIEW")],
+    "tables.pml": [
+        [f"SCENARIO_{name}"] for name in ("PROPERTIES", "SEQUENCE", "ORDER", "EXPIRY", "VIEW")
+    ],
     "transfer.pml": [[f"SCENARIO_{name}"] for name in ("PARTS", "VERSIONS", "VIEW", "TRACE")],
     "id_claims.pml": [["SCENARIO_RETRY"], ["SCENARIO_ABORT"]],
     "claim_witness.pml": [[]],

@@ -174,6 +174,42 @@ active [2] proctype bind_in_one_record() {
 }
 #endif
 
+#ifdef SCENARIO_ORDER
+/*
+ * The transactions that bind names in two shard keys of different shards have the same order of
+ * sequences in both (S142).
+ *
+ * Bounds: 3 transactions, which lock the keys and reserve their indexes in any order.
+ */
+bool is_key_locked[2];
+byte last_index[2];
+
+#ifdef MUTANT_ORDER_KEYS_NOT_LOCKED
+#define CAN_LOCK(key) true
+#else
+#define CAN_LOCK(key) (!is_key_locked[key])
+#endif
+
+inline lock_key(key) {
+    d_step { CAN_LOCK(key) -> is_key_locked[key] = true }
+}
+
+inline reserve_index(key) {
+    d_step { last_index[key]++; sequence[key] = last_index[key]; is_key_locked[key] = false }
+}
+
+active [3] proctype bind_in_two_keys() {
+    byte first, sequence[2];
+    select (first : 0 .. 1);
+    lock_key(first);
+    lock_key(1 - first);
+    select (first : 0 .. 1);
+    reserve_index(first);
+    reserve_index(1 - first);
+    assert(sequence[0] == sequence[1])
+}
+#endif
+
 #ifdef SCENARIO_EXPIRY
 /*
  * No version is removed before its own TTL has passed, and a renewal with `if_version` commits only

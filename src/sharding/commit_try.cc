@@ -101,19 +101,24 @@ Task<Result<std::optional<ShardId>>> CommitTry::LockOnce(std::optional<ShardId> 
   id_ = ParseBigEndian(ViewBytes(runtime_.GenerateBytes<8>())) | 1;
   home_->active_try_ids().insert(id_);
   read_pin_ = dependencies_.epochs.epoch();  // S17d: the reads follow the pin.
-  if (first) {
+  std::set<ShardId> locked_shards;
+  std::optional<ShardId> conflict;
+  if (std::exchange(has_met_key_lock_, false) && !has_met_shared_lock_) {
+    DEED_CO_ASSIGN_OR_RETURN(conflict, co_await LockKeysInOrder(locked_shards, deadline));
+  } else if (first) {
     DEED_CO_ASSIGN_OR_RETURN(const bool is_locked, co_await LockShare(*first, shares_.at(*first),
                                                                       /*waits=*/true, deadline));
-    if (!is_locked) {
-      co_return first;
-    }
+    conflict = is_locked ? std::nullopt : first;
+    locked_shards.insert(*first);
   }
-  std::optional<ShardId> conflict;
+  if (conflict) {
+    co_return conflict;
+  }
   const bool is_sole_lock = std::ranges::count_if(shares_, [](const auto& entry) {
                               return !entry.second.is_lock_deferred();
                             }) == 1;
   const auto lock = [&](const ShardId& shard, ShardShare& share) -> Task<Status> {
-    if (shard != first && !share.is_lock_deferred()) {
+    if (!locked_shards.contains(shard) && !share.is_lock_deferred()) {
       DEED_CO_ASSIGN_OR_RETURN(const bool is_locked,
                                co_await LockShare(shard, share, is_sole_lock, deadline));
       conflict = is_locked ? conflict : shard;
@@ -122,6 +127,27 @@ Task<Result<std::optional<ShardId>>> CommitTry::LockOnce(std::optional<ShardId> 
   };
   DEED_CO_RETURN_IF_ERROR(co_await VisitShares(runtime_, shares_, lock));
   co_return conflict;
+}
+
+// Tries that each wait for one busy key and then fail at another would hardly ever get both.
+Task<Result<std::optional<ShardId>>> CommitTry::LockKeysInOrder(std::set<ShardId>& locked_shards,
+                                                                TimePoint deadline) {
+  runtime_.Count<"shard.ordered_lock_rounds">();
+  for (auto& [shard, share] : shares_) {
+    if (share.lock.key_mode() != pb::ShardRequest::EXCLUSIVE_KEYS) {
+      continue;
+    }
+    share.lock.set_waits_for_keys(true);
+    const Result<bool> is_locked =
+        co_await LockShare(shard, share, /*waits=*/locked_shards.empty(), deadline);
+    share.lock.clear_waits_for_keys();
+    DEED_CO_RETURN_IF_ERROR(is_locked.status());
+    if (!*is_locked) {
+      co_return std::optional(shard);
+    }
+    locked_shards.insert(shard);
+  }
+  co_return std::optional<ShardId>();
 }
 
 Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, ShardShare& share, bool waits,
@@ -156,6 +182,9 @@ Task<Result<bool>> CommitTry::SendLock(const ShardId& shard, ShardShare& share, 
                              co_await dependencies_.caller.Call(request, deadline));
     if (reply.code() == pb::Reply::LOCK_CONFLICT) {
       has_met_shared_lock_ = has_met_shared_lock_ || !reply.shard().intents().empty();
+      has_met_key_lock_ =
+          has_met_key_lock_ || (reply.shard().is_key_conflict() &&
+                                share.lock.key_mode() == pb::ShardRequest::EXCLUSIVE_KEYS);
       co_return false;
     }
     if (reply.code() != pb::Reply::OK) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "leader/epoch_tracker.h"
 #include "sharding/intent_resolver.h"
@@ -66,6 +67,10 @@ class CommitTry {
                               TimePoint deadline);
   // Returns a shard with a conflict, if there is one.
   Task<Result<std::optional<ShardId>>> LockOnce(std::optional<ShardId> first, TimePoint deadline);
+  // Locks the shares with exclusive key locks in their order, and adds them to `locked_shards`.
+  // Returns a shard with a conflict, if there is one.
+  Task<Result<std::optional<ShardId>>> LockKeysInOrder(std::set<ShardId>& locked_shards,
+                                                       TimePoint deadline);
   Task<Status> PrepareShare(const ShardId& shard, ShardShare& share, Epoch pin, const Cord& payload,
                             TimePoint deadline);
   Task<Status> SendPrepare(PeerRequest request, ShardShare& share, TimePoint deadline);
@@ -79,6 +84,7 @@ class CommitTry {
   uint64_t id_ = 0;  // 0 unless the try is active.
   std::vector<ShardId> contacted_shards_;
   bool has_met_shared_lock_ = false;
+  bool has_met_key_lock_ = false;  // With an exclusive one of its own, in the last round.
   bool is_deferred_lock_refused_ = false;
   Epoch read_pin_ = 0;
   Epoch required_epoch_ = 0;

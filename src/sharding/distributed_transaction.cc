@@ -1,6 +1,7 @@
 #include "sharding/distributed_transaction.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/names.h"
@@ -35,6 +36,16 @@ bool RecreatesNamespace(const pb::Operation& operation, const ShareMap& shares) 
            GetNamespacesWithNewProperties(operation).contains(
                std::string(GetNamespaceOfShard(entry.first.namespace_name())));
   });
+}
+
+// S142: a try needs all its locks before it reserves an index in a shard key.
+bool DefersLockBesideKeys(const ShareMap& shares) {
+  const auto locks_keys = [](const ShardShare& share) {
+    return share.lock.key_mode() != pb::ShardRequest::NO_KEYS &&
+           !share.locked.properties().shard_key_delimiter().empty();
+  };
+  return std::ranges::any_of(std::views::values(shares), &ShardShare::is_lock_deferred) &&
+         std::ranges::any_of(std::views::values(shares), locks_keys);
 }
 
 // A deletion limits its namespace to one shard, so a join follows at once. Until then, the
@@ -123,17 +134,21 @@ Task<Result<NamespaceMaps>> DistributedTransaction::LockNamespaces(const pb::Ope
   if (MayDeleteNamespace(operation)) {
     names.insert(kDeletionNamespace);
   }
+  bool may_defer = !try_.is_deferred_lock_refused();
   while (true) {
     NamespaceMaps maps;
     for (const std::string& name : names) {
       maps[name] = dependencies_.maps.Get(name);
     }
     try_.shares() = DivideLocks(operation, maps);
-    if (!try_.is_deferred_lock_refused()) {
+    if (may_defer) {
       DeferLocks(operation, try_.home()->id(), try_.shares());
     }
     DEED_CO_RETURN_IF_ERROR(co_await try_.LockShares(deadline));
-    if (!RecreatesNamespace(operation, try_.shares()) || !names.insert(kDeletionNamespace).second) {
+    if (DefersLockBesideKeys(try_.shares())) {
+      may_defer = false;
+    } else if (!RecreatesNamespace(operation, try_.shares()) ||
+               !names.insert(kDeletionNamespace).second) {
       co_return maps;
     }
     try_.Abort();

@@ -9,6 +9,7 @@
 #include "base/names.h"
 #include "catalog/drop_history.h"
 #include "catalog/internal_parts.h"
+#include "catalog/key_locks.h"
 #include "catalog/part_cursor.h"
 #include "catalog/properties.h"
 #include "catalog/purge_plan.h"
@@ -176,6 +177,7 @@ class Participant {
   // It has an intent if the lock conflicts with a name that another try shares.
   pb::Reply MakeConflictReply() const {
     pb::Reply reply = MakeReply(pb::Reply::LOCK_CONFLICT);
+    reply.mutable_shard()->set_is_key_conflict(is_key_conflict_);
     const pb::Scope& scope = lock_step_.scope();
     const auto is_reader = [&](const TableLock& other) {
       return std::ranges::any_of(other.intent.scope().shared_names(), [&](const std::string& name) {
@@ -190,7 +192,8 @@ class Participant {
   }
 
   // Returns the token of the queued lock, or 0 for a conflict. A try waits while it holds other
-  // locks only for a try that never does so, and therefore no tries deadlock.
+  // locks only for a try that never does so, or that does so only for the keys of a later shard.
+  // Therefore no tries deadlock.
   Task<Result<uint64_t>> QueueLock() {
     const pb::ShardRequest::Lock& lock = lock_step_;
     const auto excludes = [&](const TableLock& other) {
@@ -209,17 +212,34 @@ class Participant {
       DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
     }
     // A try that may wait queues behind shared locks, so that new ones cannot starve it.
+    const auto find_conflict = [&](const pb::Scope& scope, bool queues) {
+      return queues ? control_.locks().FindWriter(scope, excludes)
+                    : control_.locks().FindOverlap(scope, excludes);
+    };
     NamespaceFence& fence = shard_->gate().fence();
-    while ((!lock.is_within_namespace() && fence.IsActive(runtime_.GetTime())) ||
-           (!lock.is_overdue() && !shard_->gate().AdmitLock(runtime_.GetTime())) ||
-           control_.key_reservations().HasQueuedOperation(lock.scope(),
-                                                          control_.shard_key_delimiter()) ||
-           (lock.waits() ? control_.locks().FindWriter(lock.scope(), excludes)
-                         : control_.locks().FindOverlap(lock.scope(), excludes)) != nullptr) {
-      if (!lock.waits()) {
+    pb::Scope key_scope;
+    while (true) {
+      const bool has_queued_operation = control_.key_reservations().HasQueuedOperation(
+          lock.scope(), control_.shard_key_delimiter());
+      const bool is_blocked =
+          (!lock.is_within_namespace() && fence.IsActive(runtime_.GetTime())) ||
+          (!lock.is_overdue() && !shard_->gate().AdmitLock(runtime_.GetTime())) ||
+          has_queued_operation || find_conflict(lock.scope(), lock.waits()) != nullptr;
+      const TableLock* key_holder = nullptr;
+      if (!is_blocked) {
+        key_scope = GetKeyScope(lock, control_.shard_key_delimiter());
+        key_holder = find_conflict(key_scope, lock.waits() || lock.waits_for_keys());
+      }
+      if (!is_blocked && key_holder == nullptr) {
+        break;
+      }
+      is_key_conflict_ = key_holder != nullptr && key_holder->mode == pb::ShardRequest::NAMES &&
+                         key_holder->state == State::kGranted;
+      if (!lock.waits() && !(lock.waits_for_keys() && is_key_conflict_)) {
         co_return 0;
       }
-      DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
+      // The same change wakes a queued operation, which a new key lock would delay again.
+      DEED_CO_RETURN_IF_ERROR(co_await WaitForChange(/*yields=*/has_queued_operation));
     }
     if (control_.locks().Find(step_.try_id()) != nullptr) {
       co_return 0;
@@ -233,6 +253,7 @@ class Participant {
     queued.intent.set_try_id(step_.try_id());
     queued.intent.set_home_shard(lock.home_shard());
     *queued.intent.mutable_scope() = lock.scope();
+    AddKeyLocks(key_scope, *queued.intent.mutable_scope());
     const uint64_t token = control_.locks().Add(std::move(queued)).token;
     session_.RecordActivity(shard_);
     co_return token;
@@ -247,7 +268,7 @@ class Participant {
     while (true) {
       DEED_CO_ASSIGN_OR_RETURN(const TableLock* lock, FindOwnLock(token));
       if (lock->state != State::kQueued ||
-          control_.locks().FindOverlap(lock_step_.scope(), is_other) == nullptr) {
+          control_.locks().FindOverlap(lock->intent.scope(), is_other) == nullptr) {
         co_return Status();
       }
       runtime_.Count<"shard.queued_lock_waits">();
@@ -365,6 +386,7 @@ class Participant {
   PartPointer CreateIntentPart(const TableLock& lock) const {
     pb::Intent intent = step_.prepare().intent();
     intent.MergeFrom(lock.intent);
+    RemoveKeyLocks(*intent.mutable_scope());
     intent.set_epoch(session_.min_epoch());
     intent.set_skips_lock_round(step_.prepare().has_lock());
     pb::Version& version = *intent.mutable_first_version();
@@ -526,8 +548,11 @@ class Participant {
     co_return co_await session_.writer().WaitUntilEffective(position, deadline_);
   }
 
-  Task<Status> WaitForChange() {
+  Task<Status> WaitForChange(bool yields = false) {
     co_await shard_->gate().WaitForChange(runtime_.GetTime(), deadline_);
+    if (yields) {
+      co_await Sleep(runtime_, Duration::zero());
+    }
     if (runtime_.GetTime() >= deadline_) {
       co_return MakeError(StatusCode::kUnavailable, "timeout while waiting for a lock in {}",
                           QuoteText(FormatShardName(shard_->namespace_name())));
@@ -547,6 +572,7 @@ class Participant {
   const pb::ShardRequest::Lock& lock_step_ =
       step_.has_prepare() ? step_.prepare().lock() : step_.lock();
   ShardControl& control_ = shard_->control();
+  bool is_key_conflict_ = false;  // The reason of the last conflict.
   const std::shared_ptr<BlockSet> blocks_ = std::make_shared<BlockSet>(&session_.GetCatalogCache());
 };
 

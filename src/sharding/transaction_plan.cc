@@ -109,6 +109,20 @@ std::string GetNamespace(const ShardId& shard) {
   return std::string(GetNamespaceOfShard(shard.namespace_name()));
 }
 
+// S142. The target of a snapshot or a transfer is locked as a whole until the resolution.
+void SetKeyModes(const pb::Operation& operation, const NamespaceMaps& maps, ShareMap& shares) {
+  std::set<ShardId> shards;
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    if (const std::string& name = mutation.target_namespace(); !mutation.target_name().empty()) {
+      shards.insert(GetOwner(name, maps.at(name), mutation.target_name()));
+    }
+  }
+  for (const ShardId& shard : shards) {
+    shares.at(shard).lock.set_key_mode(shards.size() > 1 ? pb::ShardRequest::EXCLUSIVE_KEYS
+                                                         : pb::ShardRequest::SHARED_KEYS);
+  }
+}
+
 // Gives each namespace a view with only the parts that were read. Its version index is 1 if it was
 // ever written and otherwise 0, so the provisional indexes start just above that.
 Status AddViews(const NamespaceMaps& maps, ShareMap& shares, PlannerInput& input) {
@@ -253,6 +267,7 @@ ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps) 
       lock.set_reads_all_contents(whole.reads_all_contents());
     }
   }
+  SetKeyModes(operation, maps, shares);
   const bool is_within_namespace = !UsesSeveralNamespaces(operation);
   const std::map<std::string, std::string> transfer_sources = GetTransferSources(operation);
   for (auto& [shard, share] : shares) {

@@ -8,6 +8,7 @@
 
 #include "base/names.h"
 #include "catalog/drop_history.h"
+#include "catalog/key_locks.h"
 #include "format/shard_name.h"
 #include "runtime/combinators.h"
 #include "sharding/stated_sequences.h"
@@ -221,7 +222,8 @@ Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, T
     }
     is_blocked =
         is_blocked || is_locked ||
-        control.key_reservations().QueueOperation(operation, name, control.shard_key_delimiter());
+        control.key_reservations().QueueOperation(operation, name, control.shard_key_delimiter()) ||
+        BindsLockedKey(operation, name, control.shard_key_delimiter(), control.locks());
   }
   if (is_blocked) {
     blocking_shard = shard;
