@@ -44,7 +44,6 @@ SCENARIOS: dict[str, list[list[str]]] = {
     ],
     "transfer.pml": [[f"SCENARIO_{name}"] for name in ("PARTS", "VERSIONS", "VIEW", "TRACE")],
     "id_claims.pml": [["SCENARIO_RETRY"], ["SCENARIO_ABORT"]],
-    "claim_witness.pml": [[]],
     "published_cut.pml": [[]],
     "abandoned_try.pml": [[]],
     "views.pml": [[]],

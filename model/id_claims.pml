@@ -1,6 +1,6 @@
 /*
- * Two operations use one id in a split namespace. The leader of the id's shard grants claims before
- * they are in effect, and is replaced.
+ * Two operations use one id in a split namespace. The leader of the id's shard is replaced. One of
+ * release 0.5 grants claims before they are in effect if it has stored a lease; a later one stores none.
  *
  * Properties:
  *   - At most one operation is executed (S48, S109, S110).
@@ -103,8 +103,8 @@ inline request(shard, value) {
     }
 }
 
-#ifdef MUTANT_CLAIM_GRANTED_UNDER_UNPROVEN_LEASE
-#define CAN_GRANT_EARLY (is_lease_stored || is_lease_appended)
+#ifdef MUTANT_CLAIM_GRANTED_BEFORE_EFFECT
+#define CAN_GRANT_EARLY 1
 #else
 #define CAN_GRANT_EARLY is_lease_stored
 #endif
@@ -257,9 +257,6 @@ proctype lead_shard() {
         term < 2 -> /* A release follows all claims of its term in the log. */
         term++;
         prove_log();
-#ifdef MUTANT_RELEASE_DROPS_INHERITED_LEASE
-        is_lease_inherited = 0;
-#endif
         is_lease_stored = is_lease_inherited
     }
     :: atomic {

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "node/node_components.h"
-#include "routing/claims/early_claims.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
 #include "sim/cluster/forgotten_claim.h"
@@ -105,10 +104,10 @@ class OperationIdScenario {
 
   void ForgetClaim() {
     SimNode& node = *nodes_.front();
-    Use& use = AddUse(node.core().CreateOperationId());
-    use.namespace_names = {"t"};
-    const Put put{"t", use.part_name, *node.Run(node.StageFiles({{"data", kContent}}))};
-    use.is_reported_committed = CommitWithForgottenClaim(nodes_, put, use.id);
+    const OperationId id = node.core().CreateOperationId();
+    if (const std::optional<pb::ShardMap> map = StoreClaimLease(nodes_, "t", id)) {
+      node.Run(SubmitWithoutClaim(node, *map, AddUse(id)));
+    }
     if (random_.DrawBool(0.5)) {
       ReleaseShards(*random_.DrawElement(nodes_));
     }
@@ -158,13 +157,20 @@ class OperationIdScenario {
   // These operations arrive long after their claims. Their ids may be ahead of all others, and then
   // move to a new generation meanwhile.
   std::vector<Use*> StartDelayedUses(const SimNode& victim) {
-    DelayPayloads();
     std::vector<Use*> uses;
+    std::vector<std::pair<SimNode*, Task<>>> submissions;
     for (const size_t count = random_.DrawOneOf({1, 1, 8}); uses.size() < count;) {
       if (SimNode& node = *random_.DrawElement(nodes_); &node != &victim) {
-        uses.push_back(&AddUse(node.core().CreateOperationId()));
-        node.tasks().Spawn(Submit(node, *uses.back()));
+        Use& use = *uses.emplace_back(&AddUse(node.core().CreateOperationId()));
+        const std::optional<pb::ShardMap> map =
+            has_claim_leases_ ? StoreClaimLease(nodes_, "t", use.id) : std::nullopt;
+        submissions.emplace_back(&node,
+                                 map ? SubmitWithoutClaim(node, *map, use) : Submit(node, use));
       }
+    }
+    DelayPayloads();
+    for (auto& [node, submission] : submissions) {
+      node->tasks().Spawn(std::move(submission));
     }
     cluster_.scheduler().RunFor(10ms);
     cluster_.network().SetOptions({});
@@ -189,19 +195,19 @@ class OperationIdScenario {
     if (const SessionPointer session = node.core().components().own_log.GetSession()) {
       const auto shards = session->shards();
       for (const auto& [id, shard] : shards) {
-        node.tasks().Spawn(ReleaseShard(node, session, shard, random_.DrawBool(0.5)));
+        node.tasks().Spawn(ReleaseShard(node, session, shard));
       }
     }
   }
 
-  // A planned move closes the claim lease first, and the unloader does not.
-  static Task<> ReleaseShard(SimNode& node, SessionPointer session, ShardLeaderPointer shard,
-                             bool closes_claim_lease) {
-    const TimePoint deadline = node.runtime().GetTime() + 10s;
-    if (closes_claim_lease) {
-      co_await CloseClaimLease(node.core().components().claim_witness, shard, deadline);
-    }
-    std::ignore = co_await session->Release(shard, deadline, "");
+  static Task<> ReleaseShard(SimNode& node, SessionPointer session, ShardLeaderPointer shard) {
+    std::ignore = co_await session->Release(shard, node.runtime().GetTime() + 10s, "");
+  }
+
+  static Task<> SubmitWithoutClaim(SimNode& node, pb::ShardMap map, Use& use) {
+    use.namespace_names = {"t"};
+    const Put put{"t", use.part_name, *co_await node.StageFiles({{"data", kContent}})};
+    use.is_reported_committed |= co_await CommitWithoutClaim(node, std::move(map), put, use.id);
   }
 
   Task<> Submit(SimNode& node, Use& use) {
@@ -280,6 +286,7 @@ class OperationIdScenario {
 
   RandomSource random_;
   const uint64_t id_lag_ms_ = random_.DrawOneOf({0, 20'000});
+  const bool has_claim_leases_ = random_.DrawBool(0.5);  // As release 0.5 has left them.
   std::deque<Use> uses_;
   std::vector<Lookup> lookups_;
   std::set<OperationId> aborted_ids_;

@@ -1,5 +1,7 @@
+// What remains if a leader of release 0.5 grants a claim before it is in effect, and then crashes.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -7,11 +9,14 @@
 
 namespace deed::sim {
 
-// Has the effects that remain if the leader of the id's shard grants the claim of `put`, and is
-// then restored from an earlier memory snapshot: its witnesses count a round (S139), and the home
-// executes `put`. Returns true if that has committed. Does nothing unless a leader among `nodes`
-// would grant the claim before it is in effect. Runs the simulation.
-bool CommitWithForgottenClaim(const std::vector<SimNode*>& nodes, const Put& put,
-                              const OperationId& id);
+// Stores a claim lease that covers the new `id` in its shard (S110). Returns the map by which it
+// has found that shard, or nullopt unless the namespace is split and a leader among `nodes` has
+// stored the lease. Runs the simulation.
+std::optional<pb::ShardMap> StoreClaimLease(const std::vector<SimNode*>& nodes,
+                                            const std::string& namespace_name,
+                                            const OperationId& id);
+
+// Sends `put` to its home shard in `map` without a claim. Returns true if it has committed.
+Task<bool> CommitWithoutClaim(SimNode& node, pb::ShardMap map, Put put, OperationId id);
 
 }  // namespace deed::sim

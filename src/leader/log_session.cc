@@ -569,9 +569,6 @@ void LogSession::ReleaseIfRequested(ShardLeader& shard) {
   }
   if (IsServing()) {
     runtime_.Count<"node.releases">();
-    if (auto change = shard.claim_lease().CreateRelease(shard.state(), shard.CreateChange())) {
-      Append({.changes = {*std::move(change)}});
-    }
     Change release = shard.CreateChange();
     release.header.set_is_release(true);
     Append({.changes = {std::move(release)}});

@@ -10,7 +10,6 @@
 #include "catalog/purge_plan.h"
 #include "format/peer.pb.h"
 #include "leader/change_tap.h"
-#include "leader/claim_lease.h"
 #include "leader/condition_times.h"
 #include "leader/load_meter.h"
 #include "leader/recent_removals.h"
@@ -124,8 +123,6 @@ class ShardLeader {
   LoadMeter& load() { return load_; }
   ShardControl& control() { return control_; }
   const ShardControl& control() const { return control_; }
-  ClaimLease& claim_lease() { return claim_lease_; }
-  const ClaimLease& claim_lease() const { return claim_lease_; }
   ConditionTimes& condition_times() { return condition_times_; }
   TtlTimers& ttl_timers() { return ttl_timers_; }
   const TtlTimers& ttl_timers() const { return ttl_timers_; }
@@ -168,7 +165,6 @@ class ShardLeader {
   ShardControl control_{namespace_name(), state()};
   WriteGate gate_{control_};
   ShardViews views_{state()};
-  ClaimLease claim_lease_{state()};
   ConditionTimes condition_times_{std::max(adopted_time_ms_, adoption_timestamp_ms_)};
   std::set<uint64_t> active_try_ids_;
   TtlTimers ttl_timers_;

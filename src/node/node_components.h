@@ -107,9 +107,8 @@ struct NodeComponents {
   ViewClient views{runtime, settings.pool_id(), shard_maps, shard_caller, sharded_reader};
   RevisionFinder revisions{runtime, settings.pool_id(), reader, sharded_reader, lister};
   OperationPreparer preparer{commit, reader, sharded_reader, woken_shards};
-  ClaimWitness claim_witness{runtime, peers, placement_service.members};
-  Executor executor{runtime,  own_log,   retention, placement,    preparer,
-                    outcomes, admission, resharder, claim_witness};
+  Executor executor{runtime,  own_log,  retention, placement,
+                    preparer, outcomes, admission, resharder};
   PeerService peer_service{
       pool,    identity, tuning.peer,       placement, pending_operations, verifier,
       own_log, epochs,   placement_service, executor,  admission,          request_statistics};

@@ -129,7 +129,7 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
     co_return MakeErrorReply(status);
   }
   const ShardId id(name);
-  if (!request->message.follow().is_to_relay() && !request->message.has_witness_round() &&
+  if (!request->message.follow().is_to_relay() &&
       (!request->message.has_execute() || own_log_.Find(id) == nullptr)) {
     if (auto reply = co_await placement_service_.Serve(request->message, deadline)) {
       co_return *std::move(reply);

@@ -96,27 +96,6 @@ class IdClaimTest : public ::testing::Test {
         .status();
   }
 
-  // Returns the mean latency of sequential publishes into "t".
-  Duration MeasurePublishes(bool has_plain_ids) {
-    constexpr int kCount = 60;
-    const TimePoint start_time = cluster_.scheduler().GetTime();
-    for (int index = 0; index < kCount; ++index) {
-      const OperationId id = CreateId();
-      EXPECT_THAT(Commit(GetNode(), {{CreatePut(GetNode(), "t", id.ToString())},
-                                     has_plain_ids ? std::optional(id) : std::nullopt}),
-                  IsCommitted());
-    }
-    return (cluster_.scheduler().GetTime() - start_time) / kCount;
-  }
-
-  // The timeouts of the pings follow a gradual rise.
-  void PublishWithRisingLatency() {
-    for (const Duration latency : {50ms, 70ms, 120ms, 200ms, 300ms}) {
-      cluster_.network().SetOptions({.min_latency = latency, .max_latency = latency});
-      MeasurePublishes(/*has_plain_ids=*/true);
-    }
-  }
-
   sim::Cluster cluster_{{.latency = kExpressLatency}};
   std::vector<sim::SimNode*> nodes_;
 };
@@ -333,20 +312,55 @@ TEST_F(IdClaimTest, AGeneratedIdNeedsNoClaimAndCannotBeReused) {
   }
 }
 
-TEST_F(IdClaimTest, APlainIdWaitsForOneWriteInASplitNamespace) {
-  Split("t");
-  const Duration aligned_latency = MeasurePublishes(/*has_plain_ids=*/false);
-  EXPECT_LT(MeasurePublishes(/*has_plain_ids=*/true), 1.2 * aligned_latency);
-}
+class IdClaimWithoutMovesTest : public IdClaimTest {
+ protected:
+  IdClaimWithoutMovesTest() : IdClaimTest(/*min_tenure=*/60min) {}
+};
 
-TEST_F(IdClaimTest, ALeaderThatIsRestoredFromAMemorySnapshotDetectsAReuse) {
+// A claim that is only in memory is lost if enough processes resume from memory snapshots.
+TEST_F(IdClaimWithoutMovesTest, NoOperationIsExecutedBeforeItsClaimIsStored) {
   Split("t");
   sim::SimNode& node = GetNode();
+  ASSERT_THAT(Publish(node, "t", "first"), IsCommitted());  // The node learns the map.
+  const auto find_leader = [&](uint32_t shard_number) {
+    return *std::ranges::find_if(nodes_, [&](sim::SimNode* leader) {
+      return leader->core().components().own_log.Find(ShardId(GetShardName("t", shard_number))) !=
+             nullptr;
+    });
+  };
+  int checked_count = 0;
+  for (int index = 0; index < 60; ++index) {
+    const OperationId id = CreateId();
+    const Transaction transaction{{CreatePut(node, "t", id.ToString())}, id, 50ms};
+    const pb::ShardMap map = node.core().components().shard_maps.Get("t");
+    // The first rounds let each leader serve claims without a fault.
+    if (sim::SimNode* claim_leader =
+            index < 30 ? nullptr : find_leader(GetShardOfId(map, ViewBytes(id.bytes)));
+        claim_leader != nullptr &&
+        claim_leader !=
+            find_leader(GetShardOfName(map, GetCurrentGeneration(map), id.ToString()))) {
+      cluster_.server().SetFaults({{.methods = {StoreMethod::kPut},
+                                    .client = claim_leader->address(),
+                                    .error_before_apply = 1}});
+      EXPECT_EQ(Commit(node, transaction).kind, OutcomeKind::kUnresolved);
+      cluster_.server().SetFaults({});
+      ++checked_count;
+    }
+    ASSERT_THAT(Commit(node, {transaction.mutations, id}), IsCommitted());
+  }
+  EXPECT_GE(checked_count, 3);
+}
+
+TEST_F(IdClaimTest, AReuseIsDetectedAfterAnEarlierReleaseHasLostAClaim) {
+  Split("t");
+  sim::SimNode& node = GetNode();
+  ASSERT_THAT(Publish(node, "t", "first"), IsCommitted());
   int forgotten_count = 0;
   for (int round = 0; round < 12; ++round) {
-    MeasurePublishes(/*has_plain_ids=*/true);  // Renews the leases.
     const OperationId id = CreateId();
-    if (sim::CommitWithForgottenClaim(nodes_, CreatePut(node, "t", id.ToString()), id)) {
+    const std::optional<pb::ShardMap> map = sim::StoreClaimLease(nodes_, "t", id);
+    if (map &&
+        node.Run(sim::CommitWithoutClaim(node, *map, CreatePut(node, "t", id.ToString()), id))) {
       ++forgotten_count;
       const Put reuse = CreatePut(node, "t", fmt::format("reuse{}", round));
       EXPECT_EQ(node.Run(node.core().Commit({{reuse}, id})).code(), StatusCode::kOperationIdReused);
@@ -418,83 +432,6 @@ TEST_F(IdClaimTest, ARetryDoesNotRepeatTheClaimsOfAFence) {
   encoded.operation.set_mutation_digest(encoded.operation.mutation_digest() + 2);
   EXPECT_TRUE(run_fence()) << "another use of the id must be denied";
   EXPECT_GT(cluster_.GetCounters()["node.fence_claims"], claim_count);
-}
-
-TEST_F(IdClaimTest, ASlowNetworkEndsTheLeasesWithoutAFence) {
-  Split("t");
-  // An id that is reserved while its shard moves needs a fence (S139). So the shards first move to
-  // their only writer, whose aligned ids need none.
-  for (const TimePoint end_time = cluster_.scheduler().GetTime() + 60s;
-       cluster_.scheduler().GetTime() < end_time;) {
-    MeasurePublishes(/*has_plain_ids=*/false);
-  }
-  const uint64_t move_count = cluster_.GetCounters()["node.moves"];
-  PublishWithRisingLatency();
-  const uint64_t early_claim_count = cluster_.GetCounters()["node.early_claims"];
-  MeasurePublishes(/*has_plain_ids=*/true);
-  EXPECT_EQ(cluster_.GetCounters()["node.early_claims"], early_claim_count);
-
-  cluster_.network().SetOptions({});
-  cluster_.scheduler().RunFor(6s);
-  MeasurePublishes(/*has_plain_ids=*/true);
-  EXPECT_GT(cluster_.GetCounters()["node.early_claims"], early_claim_count);
-  EXPECT_EQ(cluster_.GetCounters()["node.moves"], move_count);
-  EXPECT_EQ(cluster_.GetCounters()["node.id_fences"], 0);
-}
-
-class IdClaimWithoutMovesTest : public IdClaimTest {
- protected:
-  IdClaimWithoutMovesTest() : IdClaimTest(/*min_tenure=*/60min) {}
-};
-
-// With this placement, a leader gets its claims more than 5 s apart.
-TEST_F(IdClaimWithoutMovesTest, ASlowNetworkEndsTheLeasesWithoutAFence) {
-  Split("t");
-  const uint64_t move_count = cluster_.GetCounters()["node.moves"];
-  PublishWithRisingLatency();
-  const uint64_t early_claim_count = cluster_.GetCounters()["node.early_claims"];
-  MeasurePublishes(/*has_plain_ids=*/true);
-  EXPECT_EQ(cluster_.GetCounters()["node.early_claims"], early_claim_count);
-
-  cluster_.network().SetOptions({});
-  cluster_.scheduler().RunFor(6s);
-  MeasurePublishes(/*has_plain_ids=*/true);
-  EXPECT_GT(cluster_.GetCounters()["node.early_claims"], early_claim_count);
-  EXPECT_EQ(cluster_.GetCounters()["node.moves"], move_count);
-  EXPECT_EQ(cluster_.GetCounters()["node.id_fences"], 0);
-}
-
-TEST_F(IdClaimTest, AHandoverCausesNoFence) {
-  Split("t");
-  MeasurePublishes(/*has_plain_ids=*/true);
-  const uint64_t release_count = cluster_.GetCounters()["node.releases"];
-  for (sim::SimNode* node : {nodes_[1], nodes_[2]}) {
-    node->Run(node->core().HandOverNamespaces(node->runtime().GetTime() + 10s));
-  }
-  ASSERT_GT(cluster_.GetCounters()["node.releases"], release_count);
-  MeasurePublishes(/*has_plain_ids=*/true);
-  EXPECT_EQ(cluster_.GetCounters()["node.id_fences"], 0);
-}
-
-TEST_F(IdClaimTest, AHandoverBesideRunningClaimsCausesNoFence) {
-  Split("t");
-  std::vector<Transaction> transactions;
-  for (int index = 0; index < 1500; ++index) {
-    transactions.push_back({{CreatePut(GetNode(), "t", fmt::format("p{}", index))}});
-  }
-  cluster_.network().SetOptions({.min_latency = 20ms, .max_latency = 20ms});
-  const uint64_t release_count = cluster_.GetCounters()["node.releases"];
-  for (size_t index = 0; index < transactions.size(); ++index) {
-    transactions[index].operation_id = CreateId();
-    SpawnFuture(GetNode().tasks(), GetNode().core().Commit(transactions[index]));
-    if (sim::SimNode& node = *nodes_[1]; index == transactions.size() / 2) {
-      node.tasks().Spawn(node.core().HandOverNamespaces(node.runtime().GetTime() + 10s));
-    }
-    cluster_.scheduler().RunFor(3ms);
-  }
-  ASSERT_GT(cluster_.GetCounters()["node.releases"], release_count);
-  EXPECT_GT(cluster_.GetCounters()["node.early_claims"], 0);
-  EXPECT_EQ(cluster_.GetCounters()["node.id_fences"], 0);
 }
 
 TEST_F(IdClaimTest, ARestoreIsNeverReportedAsRefused) {

@@ -68,14 +68,14 @@ TEST_F(SequenceOrderTest, ConcurrentInsertsHaveOneOrderInTwoTables) {
   StartClients(8, 10s);
   ExpectOneOrder();
   // Inserts that held their keys until their resolution would take over 150 ms each.
-  EXPECT_GT(sequences_.size(), 150);
+  EXPECT_GT(sequences_.size(), 100);
   RecordProperty("insert_count", static_cast<int>(sequences_.size()));
 }
 
 TEST_F(SequenceOrderTest, ManyInsertsIntoOnePartitionAllCommit) {
   StartClients(200, 5s);
   ExpectOneOrder();
-  EXPECT_GT(sequences_.size(), 1000);
+  EXPECT_GT(sequences_.size(), 800);
   RecordProperty("insert_count", static_cast<int>(sequences_.size()));
 }
 

@@ -22,7 +22,8 @@ PTRACE_GETREGS, PTRACE_SETREGS, PTRACE_DETACH, PTRACE_SEIZE = 12, 13, 17, 0x4206
 WAIT_FOR_THREADS = 0x40000000
 CHUNK_BYTES = 1 << 16
 SHARD_COUNT = 3
-MAX_TRY_COUNT = 3
+MAX_TRY_COUNT = 10
+COMPLETE_TRY_COUNT = 3
 libc = ctypes.CDLL(None, use_errno=True)
 libc.ptrace.argtypes = [ctypes.c_long, ctypes.c_long, ctypes.c_void_p, ctypes.c_void_p]
 
@@ -66,6 +67,9 @@ class MemorySnapshot:
                     size = min(CHUNK_BYTES, end - address)
                     self.chunks[address] = os.pread(memory.fileno(), size, address)
 
+    def has_all_threads(self):
+        return self.registers.keys() <= set(map(int, os.listdir(self.directory / "task")))
+
     def restore_process(self):
         with open(self.directory / "mem", "r+b", buffering=0) as memory:
             for address, chunk in self.chunks.items():
@@ -108,7 +112,7 @@ def start_node(deployment, server_id, peer_host):
 
 
 def reuse_id(deployment):
-    """Returns the number of parts that the id has bound."""
+    """Returns the number of parts of the id, or None if a shard has moved or a thread exited."""
     # A leader prefers a witness on another host.
     leader = start_node(deployment, "leader", "127.0.0.1")
     home = start_node(deployment, "home", "127.0.0.1")
@@ -127,16 +131,22 @@ def reuse_id(deployment):
         connection.publish_part("table", find_name(home_shard), operation_id=create_id(claim_shard))
     operation_id = create_id(claim_shard)
     time.sleep(1.5)  # Idle worker threads exit, and the leader writes its empty segment.
-    require_setup(list_child_shards(leader) == [claim_shard], "the shard has moved")
+    if list_child_shards(leader) != [claim_shard]:
+        return None
     deployment.set_faults({"client": "leader", "methods": ["PUT"], "error_before_apply": 1})
     processes = [node["process"] for node in ([leader] if IS_CONTROL else [leader, witness])]
     with pause_processes(processes):
         snapshots = [MemorySnapshot(process) for process in processes]
     time.sleep(0.05)
     names = find_name(home_shard), find_name(claim_shard)
-    status, outcome = connection.send_publish("table", names[0], operation_id=operation_id)
-    require_setup(status == 200, f"the first use of the id got {status}: {outcome}")
+    # A use that waits for its claim must end before the leader is replaced.
+    status, outcome = connection.send_publish(
+        "table", names[0], operation_id=operation_id, timeout_ms=100
+    )
+    require_setup(status in {200, 504}, f"the first use of the id got {status}: {outcome}")
     with pause_processes(processes):
+        if not all(snapshot.has_all_threads() for snapshot in snapshots):
+            return None
         for snapshot in snapshots:
             snapshot.restore_process()
         deployment.set_faults()
@@ -145,10 +155,15 @@ def reuse_id(deployment):
     return sum(len(connection.list_page("table", prefix=name)["parts"]) for name in names)
 
 
+part_counts = []
 for _ in range(MAX_TRY_COUNT):  # The snapshots omit the sockets, so a try can miss the bug.
     with LogDeployment() as deployment:
-        if (part_count := reuse_id(deployment)) > 1:
-            break
+        if (part_count := reuse_id(deployment)) is not None:
+            part_counts.append(part_count)
+    if len(part_counts) == COMPLETE_TRY_COUNT or max(part_counts, default=0) > 1:
+        break
+require_setup(part_counts, "in each try, a shard has moved or a thread has exited")
+part_count = max(part_counts)
 report_findings(
     [f"one operation id bound {part_count} parts in separate commits"] * (part_count > 1),
     "the operation id took effect once",

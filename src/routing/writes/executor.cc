@@ -7,7 +7,7 @@
 #include "catalog/queries.h"
 #include "format/shard_name.h"
 #include "leader/part_expirer.h"
-#include "routing/claims/early_claims.h"
+#include "routing/claims/claim_lease.h"
 #include "routing/clocks/clock_monitor.h"
 #include "routing/writes/operation_encoding.h"
 #include "sharding/participant.h"
@@ -94,8 +94,7 @@ std::optional<CreditClaim> GetCreditClaim(const PeerRequest& request) {
 
 Executor::Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention,
                    PlacementPolicy& placement, OperationPreparer& preparer, OutcomeFinder& outcomes,
-                   AdmissionController& admission, const Resharder& resharder,
-                   ClaimWitness& witness)
+                   AdmissionController& admission, const Resharder& resharder)
     : runtime_(runtime),
       own_log_(own_log),
       retention_(retention),
@@ -103,8 +102,7 @@ Executor::Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention,
       preparer_(preparer),
       outcomes_(outcomes),
       admission_(admission),
-      resharder_(resharder),
-      witness_(witness) {}
+      resharder_(resharder) {}
 
 TimePoint Executor::GetTryDeadline(uint64_t timeout_ms) const {
   return runtime_.GetTime() + std::chrono::milliseconds(std::min(timeout_ms, kMaxTryDurationMs));
@@ -147,9 +145,6 @@ double Executor::GetLogFraction() const {
 Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint deadline,
                                         RequiredProof& proof, PartPointer* resolved_part) {
   const pb::Request& message = request.message;
-  if (message.has_witness_round()) {
-    co_return witness_.ServeRound(message.witness_round());
-  }
   // A delay in the queue would make the comparison of the clocks inconclusive.
   if (message.view_query().has_sample_after_index()) {
     ShardLeaderPointer shard = own_log_.Find(ShardId(message.namespace_name()));
@@ -200,7 +195,6 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
     if (message.release_term() != shard->term()) {  // S10: OK lets the caller bind the next term.
       co_return MakeReply(pb::Reply::NOT_LEADER);
     }
-    co_await CloseClaimLease(witness_, shard, deadline);
     status = co_await session->Release(shard, deadline, message.successor_address());
   }
   co_return status.ok() ? MakeReply(pb::Reply::OK) : MakeErrorReply(status);
@@ -253,11 +247,6 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
       status = co_await log.WaitForFlush(deadline);
       continue;
     }
-    if (reply->code() == pb::Reply::NO_RECEIPT && NeedsWitness(*home, preparation.operation) &&
-        std::exchange(execution.witnessed_term, home->term()) != home->term()) {  // S139
-      status = co_await WitnessClaim(witness_, home, preparation.operation, deadline);
-      continue;
-    }
     if (reply->code() == pb::Reply::NO_RECEIPT && !log.expiring_shards().empty() &&
         !std::exchange(execution.has_expired_parts, true)) {
       status = co_await RemoveDuePartsOfOperation(preparation, deadline);
@@ -268,11 +257,7 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
     if (reply) {
       reply->set_may_have_lost_claim(MayHaveLostClaim(*home, preparation.operation));
       if (reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
-        if (TryGrantEarly(witness_, log, *home, preparation.operation, *reply)) {
-          runtime_.Count<"node.early_claims">();
-        } else {
-          proof = outcomes_.CreateProof(preparation.session, home, *reply, deadline);
-        }
+        proof = outcomes_.CreateProof(preparation.session, home, *reply, deadline);
         AddNewerMap(home->control().map(), request.message, *reply);
       }
       co_return *std::move(reply);

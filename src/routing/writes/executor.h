@@ -4,7 +4,6 @@
 
 #include "leader/required_proof.h"
 #include "peer/admission_controller.h"
-#include "routing/claims/claim_witness.h"
 #include "routing/outcomes/outcome_finder.h"
 #include "routing/writes/caller_fences.h"
 #include "routing/writes/operation_preparation.h"
@@ -29,7 +28,7 @@ class Executor {
  public:
   Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention, PlacementPolicy& placement,
            OperationPreparer& preparer, OutcomeFinder& outcomes, AdmissionController& admission,
-           const Resharder& resharder, ClaimWitness& witness);
+           const Resharder& resharder);
 
   // Returns the deadline of a try whose caller waits for `timeout_ms`. Its bound limits the time
   // for which one try can defer a release or hold back the collector.
@@ -53,7 +52,6 @@ class Executor {
     std::optional<pb::CallerFence> fence = {};  // Unset if the operation needs no further check.
     Preparation::Need need = Preparation::Need::kNothing;
     bool is_appended = false;        // As a large record, whose receipt the search will find.
-    uint64_t witnessed_term = 0;     // Of the home shard, at the last WitnessClaim.
     bool has_expired_parts = false;  // The due parts among its names have been removed.
   };
 
@@ -80,7 +78,6 @@ class Executor {
   OutcomeFinder& outcomes_;
   AdmissionController& admission_;
   const Resharder& resharder_;
-  ClaimWitness& witness_;
   CallerFences caller_fences_{runtime_};
 };
 
