@@ -155,6 +155,10 @@ class Planner {
                      fmt::format("the rename or the exchange would raise the sequences above {}",
                                  kMaxSequence / 2)};
     }
+    if (const auto target = drafts_.find(operation_.drop_fence().namespace_name());
+        target != drafts_.end()) {
+      target->second.KeepSequence(operation_.drop_fence().max_copied_sequence());
+    }
     work_.SpendOnParts(operation_.mutations_size());
     for (int index = 0; index < operation_.mutations_size() && !work_.IsExceeded(); ++index) {
       MaybeRefusal refusal = ApplyMutation(index);

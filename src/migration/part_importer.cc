@@ -102,7 +102,20 @@ Status PartImporter::CheckAttributes() const {
 Task<Status> PartImporter::PlanProperties(std::optional<NamespaceProperties> properties) {
   is_export_ = true;
   source_properties_ = std::move(properties);
-  co_return Status();
+  return FindMaxSequence();
+}
+
+// S151: a part that is written during the import must not get a sequence that it still states.
+Task<Status> PartImporter::FindMaxSequence() {
+  const auto add_part = [this](PlainPart part, Status /*error*/) -> Task<Status> {
+    max_sequence_ = std::max(max_sequence_, part.sequence);
+    co_return Status();
+  };
+  const Selection all_shares{.prefix = options_.selection.prefix, .allows_empty = true};
+  const Status status = co_await VisitSourceParts(node_.runtime(), source_, options_.part_depth,
+                                                  all_shares, options_.checks_md5, add_part);
+  // The import reports a damaged index when it gets there, after the parts before it.
+  co_return IsTransient(status.code()) ? status : Status();
 }
 
 Task<Status> PartImporter::CommitProperties() {
@@ -145,7 +158,9 @@ Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
     DEED_CO_RETURN_IF_ERROR(CheckAttributes());
     put.if_version = stored ? std::optional(stored->info.version) : std::nullopt;
     mutations.emplace_back(std::move(put));
-    fence = table_.fence;
+    pb::DropFence put_fence = *table_.fence;
+    put_fence.set_max_copied_sequence(max_sequence_);
+    fence = std::make_shared<const pb::DropFence>(std::move(put_fence));
   }
   if (is_skipped && !stored) {  // Its marker may be retired, and must stay so.
     co_return PartResult{.is_copied = false, .size = part.GetSize()};

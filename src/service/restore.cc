@@ -24,6 +24,7 @@
 #include "service/restore_record.h"
 #include "service/restore_successors.h"
 #include "service/restore_target.h"
+#include "service/restored_sequences.h"
 
 namespace deed {
 namespace {
@@ -201,6 +202,22 @@ class Restorer {
     co_return Status();
   }
 
+  // S151. Without a restart, the target has no parts of another table.
+  Task<Status> PlanSequences() {
+    if (!record_.run().restarts() || record_.run().part_count() > 0) {
+      co_return Status();
+    }
+    if (!sequence_offset_) {
+      const ListOptions all_parts{.limit = kMaxListLimit};
+      DEED_CO_ASSIGN_OR_RETURN(sequence_offset_,
+                               co_await FindSequenceOffset(ListSource(request_.start_after),
+                                                           {runtime_, core_, request_.to_namespace,
+                                                            all_parts, request_.timeout}));
+    }
+    record_.set_sequence_offset(sequence_offset_.value_or(0));
+    co_return Status();
+  }
+
   Task<Status> RegisterRun() {
     DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
                              co_await core_.Commit({.mutations = record_.CreateRegistration(),
@@ -288,6 +305,7 @@ class Restorer {
         DEED_CO_RETURN_IF_ERROR(co_await RegisterRun());
         continue;
       }
+      DEED_CO_RETURN_IF_ERROR(co_await PlanSequences());
       DEED_CO_ASSIGN_OR_RETURN(
           const size_t count, co_await copier_.StageCopies(
                                   std::span(parts).first(std::min(parts.size(), max_part_count_))));
@@ -433,10 +451,12 @@ class Restorer {
     }
     const size_t first_index = transaction.mutations.size();
     for (const AbsentPart& part : parts.first(count)) {
-      transaction.mutations.push_back(copier_.CreateMutation(part));
+      transaction.mutations.push_back(
+          copier_.CreateMutation(part, record_.run().sequence_offset()));
     }
     pb::DropFence fence = drops_.fence;
     fence.set_properties_version(properties.version);
+    fence.set_max_copied_sequence(count == 0 ? 0 : GetMaxRestoredSequence(record_.run()));
     fence.set_restored_state_digest(record_.run().undoes_drop() ? 0 : record_.ComputeStateDigest());
     fence.set_restore_record_id(record_.ComputeId());
     fence.set_excludes_other_restores(needs_proof_);
@@ -535,6 +555,7 @@ class Restorer {
   ShardDrops drops_;                              // Of the target.
   pb::DropFence start_fence_;                     // Its positions at the start of this request.
   std::optional<std::pair<Backoff, TimePoint>> conflicts_;  // Those since the last progress.
+  std::optional<uint64_t> sequence_offset_;                 // For a new run.
   RestoreReport report_;
   std::string last_name_ = request_.start_after;  // Of the parts that `report_` counts.
   bool is_complete_ = false;

@@ -82,7 +82,7 @@ PartRequest RestoreCopier::SelectSource(const PartInfo& part) const {
   return {request_.namespace_name, part.name, part.version, request_.timeout};
 }
 
-Mutation RestoreCopier::CreateMutation(const AbsentPart& part) const {
+Mutation RestoreCopier::CreateMutation(const AbsentPart& part, uint64_t sequence_offset) const {
   if (part.needs_copy) {
     return Put{.namespace_name = request_.to_namespace,
                .name = part.info.name,
@@ -90,7 +90,7 @@ Mutation RestoreCopier::CreateMutation(const AbsentPart& part) const {
                .attributes = part.attributes,
                .ignore_existing = request_.keeps_existing,
                .ttl = std::chrono::milliseconds(part.info.ttl_ms),
-               .sequence = part.info.sequence};
+               .sequence = part.info.sequence + sequence_offset};
   }
   return Clone{.namespace_name = request_.namespace_name,
                .name = part.info.name,
@@ -98,7 +98,7 @@ Mutation RestoreCopier::CreateMutation(const AbsentPart& part) const {
                .to_namespace = request_.to_namespace,
                .version = part.info.version,
                .ignore_existing = request_.keeps_existing,
-               .sequence = part.info.sequence};
+               .sequence = part.info.sequence + sequence_offset};
 }
 
 }  // namespace deed

@@ -36,7 +36,7 @@ class RestoreCopier {
   // makes progress on a slow store.
   Task<Result<size_t>> StageCopies(std::span<AbsentPart> parts);
 
-  Mutation CreateMutation(const AbsentPart& part) const;
+  Mutation CreateMutation(const AbsentPart& part, uint64_t sequence_offset) const;
 
  private:
   Task<Status> StageCopy(AbsentPart& absent);

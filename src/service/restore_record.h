@@ -85,6 +85,9 @@ class RestoreRecord {
   // For the registration and the next transaction. Required after each SelectRun.
   void set_undoes_drop(bool undoes_drop) { run_.set_undoes_drop(undoes_drop); }
 
+  // For a run that has processed no part. Required after each SelectRun.
+  void set_sequence_offset(uint64_t offset) { run_.set_sequence_offset(offset); }
+
   // A run must be registered, and the record loaded after that, before its first transaction.
   bool is_registered() const {
     return versions_.contains(run_name_) && versions_.contains(guard_name_) &&

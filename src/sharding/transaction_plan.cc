@@ -298,7 +298,8 @@ Result<pb::Receipt> PlanShares(const pb::Operation& operation, PlannerInput inpu
     StateSequences(name, input.home, changes);
   }
   std::map<std::string, uint64_t> version_counts;
-  std::map<std::string, uint64_t> max_sequences;
+  std::map<std::string, uint64_t> max_sequences{
+      {operation.drop_fence().namespace_name(), operation.drop_fence().max_copied_sequence()}};
   std::map<std::string, uint64_t> state_digests;
   std::map<std::string, uint64_t> record_ids;
   for (Change& change : changes) {

@@ -39,6 +39,22 @@ def test_import_of_an_export_keeps_sequences(cluster, namespace, tmp_path):
     assert list_sequences(cluster, target)["later"] > max(expected.values())
 
 
+def test_part_written_between_two_shares_of_an_import_follows_all(cluster, namespace, tmp_path):
+    node, target = cluster.nodes[0], namespace + ".copy"
+    puts = [
+        {"type": "put", "namespace": namespace, "name": f"p{index}", "empty": True}
+        | {"sequence": 1000 * index}
+        for index in range(1, 17)
+    ]
+    node.commit(*puts).expect(200)
+    cluster.run_deed("export", namespace, tmp_path / "export")
+    for share in (1, 2):
+        share_target = f"{target}{share}"
+        cluster.run_deed("import", share_target, tmp_path / "export", "--share", f"{share}/2")
+        publish_parts(node, share_target, {"later": {}})
+        assert list_sequences(cluster, share_target)["later"] > 16_000
+
+
 def test_backup_keeps_sequences(cluster, namespace):
     expected = publish_in_descending_order(cluster, namespace)
     url = f"s3://deed/backup-of-{namespace}"

@@ -1,0 +1,52 @@
+#include "service/restored_sequences.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include "routing/writes/operation_validation.h"
+
+namespace deed {
+namespace {
+
+// The writers of the target take further sequences until the first transaction of the restore.
+constexpr uint64_t kSequenceGap = uint64_t{1} << 32;
+
+}  // namespace
+
+uint64_t GetMaxRestoredSequence(const pb::RestoreRun& run) {
+  uint64_t max_index = 0;  // No sequence exceeds the version index of its part.
+  for (const pb::RevisionToken::Shard& shard : run.revision().shards()) {
+    max_index = std::max(max_index, shard.position().index());
+  }
+  // The revision may be from the caller, and the listing of a prefix does not check all shards.
+  return std::min(max_index, kMaxHttpSequence) + run.sequence_offset();
+}
+
+Task<Result<uint64_t>> FindSequenceOffset(PartIterator source, PartIterator target) {
+  const std::hash<std::string> hash_name;
+  std::vector<std::pair<uint64_t, size_t>> used;  // Each sequence, and the hash of its name.
+  while (target.has_more_pages()) {
+    DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await target.TakePage());
+    for (const PartInfo& part : page) {
+      used.emplace_back(part.sequence, hash_name(part.name));
+    }
+  }
+  std::ranges::sort(used);
+  const auto is_repeated = [&](const PartInfo& part) {
+    const auto entries =
+        std::ranges::equal_range(used, part.sequence, {}, &std::pair<uint64_t, size_t>::first);
+    return !entries.empty() &&
+           !std::ranges::binary_search(entries, std::pair(part.sequence, hash_name(part.name)));
+  };
+  while (!used.empty() && source.has_more_pages()) {
+    DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await source.TakePage());
+    if (std::ranges::any_of(page, is_repeated)) {
+      co_return used.back().first + kSequenceGap;
+    }
+  }
+  co_return 0;
+}
+
+}  // namespace deed
