@@ -46,7 +46,7 @@ std::optional<StoredKind> ClassifyObject(const std::string& key, const Cord& bod
       {ObjectKind::kRun, kIndexObject}};
   const ObjectKind kind = DecodeTrailer(body)->kind;
   if (kind == ObjectKind::kProbe || kind == ObjectKind::kGenerationMarker ||
-      key.starts_with("probe/")) {
+      kind == ObjectKind::kUnwrittenMarker || key.starts_with("probe/")) {
     return std::nullopt;
   }
   return kind == ObjectKind::kRegister ? ClassifyRegister(key) : kKinds.at(kind);

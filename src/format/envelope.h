@@ -44,6 +44,7 @@ enum class ObjectKind : uint16_t {
   kFsckCheckpoint = 70,
   kLossList = 71,
   kGenerationMarker = 72,
+  kUnwrittenMarker = 73,
 };
 
 struct Trailer {

@@ -33,6 +33,8 @@ std::optional<LogId> ParseRegistrationKey(std::string_view key);
 
 // A marker's key is this prefix and the key of its binding.
 inline constexpr std::string_view kBindingMarkerPrefix = "created/";
+// The same for a namespace that may never have been written.
+inline constexpr std::string_view kUnwrittenMarkerPrefix = "unwritten/";
 
 // The bytes of a name in one path component of its binding's key. Stores that map keys to files
 // limit a component to 255 characters.

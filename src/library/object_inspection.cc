@@ -53,6 +53,8 @@ std::string_view GetKindName(ObjectKind kind) {
       return "loss_list";
     case ObjectKind::kGenerationMarker:
       return "generation_marker";
+    case ObjectKind::kUnwrittenMarker:
+      return "unwritten_marker";
     case ObjectKind::kRegistration:
       return "registration";
     case ObjectKind::kZonalSet:

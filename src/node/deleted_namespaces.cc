@@ -4,16 +4,20 @@
 #include <set>
 #include <utility>
 
+#include "attempt/replacement.h"
 #include "base/names.h"
 #include "deed/limits.h"
 #include "node/node_components.h"
 #include "pool/namespace_listing.h"
+#include "pool/unwritten_markers.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
 
 // A small page must not pass a long run of deleted names one round trip at a time.
 constexpr size_t kMinRefillNameCount = 1000;
+constexpr size_t kMaxPositionReadsInFlight = 64;
 
 // Removes the deleted ones from the sorted `names`.
 Task<Status> RemoveDeletedNames(NodeComponents& node, std::vector<std::string>& names,
@@ -36,6 +40,35 @@ Task<Status> RemoveDeletedNames(NodeComponents& node, std::vector<std::string>& 
   co_return Status();
 }
 
+// Removes those of `names` that were never written. A namespace that cannot be read stays.
+Task<Status> RemoveUnwrittenNames(NodeComponents& node, const std::set<std::string>& marked_names,
+                                  std::vector<std::string>& names, TimePoint deadline) {
+  std::vector<std::string> candidates;
+  std::ranges::set_intersection(names, marked_names, std::back_inserter(candidates));
+  std::set<std::string> unwritten_names;
+  std::vector<std::string> written_names;
+  const auto check = [&](size_t index) -> Task<Status> {
+    const Result<ShardDrops> shards =
+        co_await node.revisions.ReadDrops(candidates[index], deadline);
+    if (!shards.ok()) {
+      co_return IsDamage(shards.code()) ? node.pool.guard->status() : shards.status();
+    }
+    if (std::ranges::any_of(shards->fence.indexes(), std::identity())) {
+      written_names.push_back(candidates[index]);
+    } else {
+      unwritten_names.insert(candidates[index]);
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(node.runtime, candidates.size(), kMaxPositionReadsInFlight, check));
+  std::erase_if(names, [&](const std::string& name) { return unwritten_names.contains(name); });
+  if (!written_names.empty() && node.identity.mode != NodeMode::kReadOnly) {
+    co_await DeleteUnwrittenMarkers(node.pool, std::move(written_names), deadline);
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<NamespacePage>> ListUndeletedNamespaces(NodeComponents& node, ListOptions options,
@@ -44,6 +77,8 @@ Task<Result<NamespacePage>> ListUndeletedNamespaces(NodeComponents& node, ListOp
   NamespacePage result{.is_truncated = true};
   std::vector<std::string>& names = result.namespace_names;
   while (result.is_truncated && names.size() < limit) {
+    TaskScope scope(node.runtime);
+    const auto markers = SpawnFuture(scope, ListUnwrittenMarkers(node.pool, options, deadline));
     DEED_CO_ASSIGN_OR_RETURN(NamespacePage page,
                              co_await ListBoundNamespaces(node.pool, options, deadline));
     result.is_truncated = page.is_truncated;
@@ -51,6 +86,9 @@ Task<Result<NamespacePage>> ListUndeletedNamespaces(NodeComponents& node, ListOp
       options.start_after = page.namespace_names.back();
       options.limit = std::max(limit, kMinRefillNameCount);
       DEED_CO_RETURN_IF_ERROR(co_await RemoveDeletedNames(node, page.namespace_names, deadline));
+      DEED_CO_ASSIGN_OR_RETURN(const std::set<std::string> marked_names, co_await markers.Take());
+      DEED_CO_RETURN_IF_ERROR(
+          co_await RemoveUnwrittenNames(node, marked_names, page.namespace_names, deadline));
       names.insert(names.end(), page.namespace_names.begin(), page.namespace_names.end());
     }
   }

@@ -11,7 +11,8 @@ namespace deed {
 
 struct NodeComponents;
 
-// ListBoundNamespaces without the deleted ones and kDeletionNamespace.
+// ListBoundNamespaces without the deleted ones, those that were never written, and
+// kDeletionNamespace.
 Task<Result<NamespacePage>> ListUndeletedNamespaces(NodeComponents& node, ListOptions options,
                                                     TimePoint deadline);
 

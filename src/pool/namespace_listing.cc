@@ -133,6 +133,15 @@ Task<Result<NamespacePage>> ListBoundShards(PoolAccess& pool, ListOptions option
   return ListNames(pool, std::move(options), /*lists_children=*/true, deadline);
 }
 
+Task<Result<std::set<std::string>>> ListUnwrittenMarkers(PoolAccess& pool, ListOptions options,
+                                                         TimePoint deadline) {
+  if (options.prefix.size() > kMaxShardNameBytes) {
+    co_return std::set<std::string>();
+  }
+  NameScan scan(pool, kUnwrittenMarkerPrefix, options, /*lists_children=*/false, deadline);
+  co_return co_await scan.Run();
+}
+
 Task<Status> VisitBoundShards(PoolAccess& pool, size_t max_visits_in_flight,
                               std::function<Task<Status>(std::string)> visit, TimePoint deadline) {
   for (ListOptions options{.limit = kMaxListLimit};;) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 
 #include "attempt/pool_access.h"
@@ -17,6 +18,10 @@ Task<Result<NamespacePage>> ListBoundNamespaces(PoolAccess& pool, ListOptions op
 // The same, with the names of child shards too.
 Task<Result<NamespacePage>> ListBoundShards(PoolAccess& pool, ListOptions options,
                                             TimePoint deadline);
+
+// Returns at least those namespaces of the page of `options` that may never have been written.
+Task<Result<std::set<std::string>>> ListUnwrittenMarkers(PoolAccess& pool, ListOptions options,
+                                                         TimePoint deadline);
 
 // Calls `visit` with the name of each shard of the pool. Ends at the first error.
 Task<Status> VisitBoundShards(PoolAccess& pool, size_t max_visits_in_flight,

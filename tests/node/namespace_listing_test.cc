@@ -29,6 +29,39 @@ TEST(NamespaceListingTest, HasANamespaceWhoseBindingOrMarkerIsLost) {
   EXPECT_THAT(ListNamespaces(node)->namespace_names, ElementsAre("a", "b", "c"));
 }
 
+TEST(NamespaceListingTest, OmitsTheNamespacesThatHaveOnlyReceipts) {
+  sim::Cluster cluster;
+  sim::SimNode& node = cluster.StartNode("node");
+  ASSERT_THAT(Publish(node, "table", "part"), IsCommitted());
+  ASSERT_THAT(Commit(node, {{RenameNamespace{"a", "b"}}}), IsRefused(Reason::kNotFound));
+  ASSERT_THAT(Commit(node, {{Remove{"c", "part"}}}), IsRefused(Reason::kNotFound));
+  ASSERT_THAT(Commit(node, {{Drop{"d"}}}), IsCommitted());
+  ASSERT_THAT(
+      ExpectOutcome(node.Run(node.core().AbortOperation({"e", node.core().CreateOperationId()}))),
+      IsRefused(Reason::kAborted));
+  sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
+  EXPECT_THAT(ListNamespaces(reader)->namespace_names, ElementsAre("table"));
+  EXPECT_THAT(node.Run(node.core().ListNamespaces({.limit = 1}, kNoDeadline))->namespace_names,
+              ElementsAre("table"));
+
+  ASSERT_THAT(Publish(node, "a", "part"), IsCommitted());
+  ASSERT_THAT(Commit(node, {{SetProperties{"b", {}}}}), IsCommitted());
+  for (sim::SimNode* lister : {&reader, &node}) {
+    EXPECT_EQ(cluster.server().objects().ListKeys("unwritten/").size(), 5);
+    EXPECT_THAT(ListNamespaces(*lister)->namespace_names, ElementsAre("a", "b", "table"));
+  }
+  EXPECT_EQ(cluster.server().objects().ListKeys("unwritten/").size(), 3);
+}
+
+TEST(NamespaceListingTest, ACommitLeavesNoMarkerInTheNamespacesThatItCreates) {
+  sim::Cluster cluster;
+  sim::SimNode& node = cluster.StartNode("node");
+  ASSERT_THAT(Commit(node, {{CreatePut(node, "a", "part"), SetProperties{"b", {}}}}),
+              IsCommitted());
+  ASSERT_THAT(Commit(node, {{RenameNamespace{"a", "c"}}}), IsCommitted());
+  EXPECT_THAT(cluster.server().objects().ListKeys("unwritten/"), ::testing::IsEmpty());
+}
+
 TEST(NamespaceListingTest, FailsAtAReadOnlyNodeWhosePoolIsDeleted) {
   sim::Cluster cluster;
   sim::SimNode& writer = cluster.StartNode("writer");

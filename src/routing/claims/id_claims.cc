@@ -50,7 +50,11 @@ Task<Result<std::optional<IdClaims::Denial>>> IdClaims::Acquire(TimePoint deadli
 Task<Result<pb::Reply>> IdClaims::AnswerDeniedOperation(Denial denial, TimePoint deadline) {
   const pb::Receipt& other = denial.reply.receipt();
   if (other.refusal() == pb::Receipt::ABORTED && other.mutation_digest() == 0) {
-    co_return co_await sender_.AbortInAllHomes(home_, operation_, deadline);
+    Result<pb::Reply> aborted = co_await sender_.AbortInAllHomes(home_, operation_, deadline);
+    if (aborted.ok()) {
+      RecordIfUnwritten(home_, *aborted);
+    }
+    co_return aborted;
   }
   DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await FindOwnReceipt(denial, deadline));
   const pb::Receipt& receipt = reply.receipt();
@@ -85,6 +89,7 @@ Task<Result<pb::Reply>> IdClaims::FindOwnReceipt(const Denial& denial, TimePoint
 }
 
 void IdClaims::ObserveHomeReply(pb::Reply& reply) {
+  RecordIfUnwritten(home_, reply);
   if (reply.code() == pb::Reply::NO_RECEIPT) {
     RequireHomeFence();
   }
@@ -200,6 +205,7 @@ pb::Request IdClaims::CreateClaim(const std::string& namespace_name, uint32_t sh
 
 // Returns true if `reply` has the receipt of the claim or of an earlier try. Records a denial.
 bool IdClaims::CheckGranted(const std::string& namespace_name, pb::Reply reply) {
+  RecordIfUnwritten(namespace_name, reply);
   if (reply.code() == pb::Reply::OK &&
       reply.receipt().mutation_digest() == operation_.mutation_digest()) {
     return true;
@@ -208,6 +214,12 @@ bool IdClaims::CheckGranted(const std::string& namespace_name, pb::Reply reply) 
     denial_.emplace(namespace_name, std::move(reply));
   }
   return false;
+}
+
+void IdClaims::RecordIfUnwritten(const std::string& namespace_name, const pb::Reply& reply) {
+  if (reply.is_namespace_unwritten()) {
+    unwritten_names_.insert(namespace_name);
+  }
 }
 
 Task<Status> ClaimRestoreKey(IdClaims::Dependencies dependencies, std::string namespace_name,

@@ -63,6 +63,9 @@ class IdClaims {
   // changed to report the reuse.
   void ObserveHomeReply(pb::Reply& reply);
 
+  // The namespaces that were never written when they answered a claim or the operation.
+  const std::set<std::string>& unwritten_names() const { return unwritten_names_; }
+
  private:
   using Key = std::pair<std::string, uint32_t>;  // A namespace, and the generation of the id there.
   enum class Stage { kUnclaimed, kNeedsFence, kFenced, kGranted };
@@ -78,6 +81,7 @@ class IdClaims {
   Task<Result<pb::Reply>> FindOwnReceipt(const Denial& denial, TimePoint deadline);
   pb::Request CreateClaim(const std::string& namespace_name, uint32_t shard_number) const;
   bool CheckGranted(const std::string& namespace_name, pb::Reply reply);
+  void RecordIfUnwritten(const std::string& namespace_name, const pb::Reply& reply);
 
   Runtime& runtime_;
   const ShardMapCache& maps_;
@@ -90,6 +94,7 @@ class IdClaims {
   // A lost claim does not keep its id in its generation, so each generation has its own stage.
   std::map<Key, Stage> stages_;
   std::optional<Denial> denial_;
+  std::set<std::string> unwritten_names_;
 };
 
 // Claims the key of a restore that reads or writes `namespace_name`. Fails with kOperationIdReused

@@ -65,6 +65,9 @@ Task<Result<Outcome>> OutcomeClient::AbortOperation(OperationRequest request, bo
     if (!reply.ok()) {
       co_return pool_.controller->AddRepeatedError(reply.status());
     }
+    if (reply->is_namespace_unwritten()) {
+      co_await unwritten_markers_.CreateMarkers({name}, deadline);
+    }
     co_return co_await reader_.AddLiveParts(name, operation, *std::move(reply), deadline);
   };
   co_return co_await FollowClaims(request, is_home, abort, deadline);

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "deed/node.h"
+#include "pool/unwritten_markers.h"
 #include "routing/reads/sharded_reader.h"
 #include "routing/writes/operation_sender.h"
 
@@ -37,6 +38,7 @@ class OutcomeClient {
   const ShardMapCache& maps_;
   ShardedReader& reader_;
   OperationSender& sender_;
+  UnwrittenMarkerWriter unwritten_markers_{pool_};
 };
 
 }  // namespace deed

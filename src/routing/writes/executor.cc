@@ -258,6 +258,8 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
       reply->set_may_have_lost_claim(MayHaveLostClaim(*home, preparation.operation));
       if (reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
         proof = outcomes_.CreateProof(preparation.session, home, *reply, deadline);
+        reply->set_is_namespace_unwritten(home->control().IsSoleShard() &&
+                                          home->state().last_index() == 0);
         AddNewerMap(home->control().map(), request.message, *reply);
       }
       co_return *std::move(reply);

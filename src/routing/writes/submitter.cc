@@ -29,6 +29,21 @@ bool IsExecuted(const pb::Reply& reply) {
          reply.receipt().refusal() != pb::Receipt::ABORTED;
 }
 
+// Returns those of `unwritten_names` that `operation` has not written, by its `reply`.
+std::set<std::string> SelectUnwrittenNames(std::set<std::string> unwritten_names,
+                                           const pb::Operation& operation, const pb::Reply& reply) {
+  if (IsExecuted(reply) && reply.receipt().refusal() == pb::Receipt::NONE &&
+      reply.receipt().mutation_digest() == operation.mutation_digest()) {
+    for (const pb::Mutation& mutation : operation.mutations()) {
+      unwritten_names.erase(mutation.target_namespace());
+    }
+    for (const std::string& name : GetNamespacesWithNewProperties(operation)) {
+      unwritten_names.erase(name);
+    }
+  }
+  return unwritten_names;
+}
+
 void MarkDiscardedUploads(const std::vector<Upload>& uploads, const pb::Operation& operation) {
   for (int index = 0; index < operation.mutations_size(); ++index) {
     if (uploads[index] != nullptr && !operation.mutations(index).has_content()) {
@@ -151,8 +166,13 @@ Task<Result<pb::Reply>> Submitter::SendToHome(Call& call) {
   IdClaims claims({runtime_, maps_, sender_, reader_, &fences_}, call.home, operation,
                   GetMutatedNamespaces(operation));
   const auto run_try = [&] { return RunTry(call, claims); };
-  co_return co_await router_.RepeatUntilAnswered(std::ref(run_try), Backoff(runtime_, 1ms, 250ms),
-                                                 call.deadline);
+  Result<pb::Reply> reply = co_await router_.RepeatUntilAnswered(
+      std::ref(run_try), Backoff(runtime_, 1ms, 250ms), call.deadline);
+  if (reply.ok() && !claims.unwritten_names().empty()) {
+    co_await unwritten_markers_.CreateMarkers(
+        SelectUnwrittenNames(claims.unwritten_names(), operation, *reply), call.deadline);
+  }
+  co_return reply;
 }
 
 Task<Result<pb::Reply>> Submitter::RunTry(Call& call, IdClaims& claims) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "pool/unwritten_markers.h"
 #include "routing/claims/id_claims.h"
 #include "routing/outcomes/outcome_decoding.h"
 #include "routing/writes/operation_encoding.h"
@@ -84,6 +85,7 @@ class Submitter {
   ShardMapCache& maps_;
   ShardedReader& reader_;
   OperationSender& sender_;
+  UnwrittenMarkerWriter unwritten_markers_{pool_};
   SubmittedUploads submitted_uploads_;
   FenceCache fences_;
   // Replaces a clock that is behind a horizon that a leader has reported (S14).
