@@ -60,3 +60,7 @@ In return, a caller whose clock is more than about 0.7 s ahead waits for its cla
 ## Remaining gap
 
 A process that resumed from a memory snapshot could grant an id again. [A witness](bugs/restored_leader_misses_reused_id.md) has closed that gap.
+
+## Removal
+
+A leader and its witness that resumed together [still missed a reuse](bugs/known_k13_restored_witness_misses_reused_id.md), so 0.6.0 has no claim lease.

@@ -239,3 +239,7 @@ The slowest catches were `stale_pin_held` at seed 877 of `--races`, `key_resolve
 
 Most of the 31 mutants with a unit test had only their first 60 seeds at 5868c0e5, so a longer search may catch them. The fourth run did catch `round_ignores_registrations`, `marker_term_ignored`,
 `repair_overwrites_changed_binding` and `view_at_invalid_cut`. The reasons in the table above come from reading the code.
+
+## Changes for 0.6.0: id claims and key locks
+
+The mutants of the claim lease and of S139 went with [that code](bugs/known_k13_restored_witness_misses_reused_id.md). `keys_reserved_in_any_order` names a unit test, because no scenario compares the sequences of two shard keys.

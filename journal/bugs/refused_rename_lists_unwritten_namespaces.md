@@ -1,0 +1,21 @@
+# A refused operation added its namespaces to the listing
+
+**Found by** the model-run tester `tables`.
+
+**How it showed.** After the rename of a misspelt table was refused, `GET /v1/namespaces` listed its source and its target for good. Any other refusal, an abort and a drop did the same.
+
+**Cause.** The listing is that of the bindings, and a receipt or an id claim needs one.
+
+**Fix.** A leader's reply states if its namespace was never written. Unless the operation writes it, the caller's node creates a marker under `unwritten/` before it answers. A listing reads the position of each marked namespace,
+and omits it if that is 0. Otherwise a node that may write deletes the marker. So a marker never hides a written namespace.
+
+| Option | Verdict |
+|---|---|
+| Read the position of every namespace | Rejected. That made [an earlier listing](listing_reads_deleted_namespaces.md) take 9 s. |
+| A marker that the first commit writes | Rejected. A crash could hide a table from listings, and no existing pool has such markers. |
+
+**Cost.** One more LIST for each page, beside the other two, and a read for each marked name. Such a refusal takes one more PUT.
+
+**What remains.** There is no marker if an earlier release has answered the operation, if it stays unresolved, or if that PUT fails for 2 s. A view of an absent namespace creates it, as before.
+
+**Tests.** `NamespaceListingTest.OmitsTheNamespacesThatHaveOnlyReceipts` and `ACommitLeavesNoMarkerInTheNamespacesThatItCreates`.
