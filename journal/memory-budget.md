@@ -14,6 +14,7 @@ limit of 4 GiB. Bodies above 4 MiB each held one of 16 threads, so 16 clients at
 |---|---|
 | Each class of use has its own queue and limit, and leaves headroom to the smaller classes. | With one queue, a small publish would wait behind a large part that waits for the store. |
 | Requests acquire classes in one order, and an empty class admits any size. | No cycle of waits can form, and no legal request is too large to run. The total can exceed the limit by one request per class. |
+| The classes of reads and messages queue their large reservations separately. | A slow client can keep a class from emptying, and a large waiter would then [block all others](bugs/large_read_behind_slow_client_blocks_all_reads.md). |
 | A small body and its part share one reservation. | Requests that hold a body while they wait for a second reservation can deadlock. |
 | A listing reserves its largest possible page before it runs. | Its size is known only after the memory is allocated. |
 | Slow clients are disconnected only in a shortage, newest request first. | A fixed minimum rate would fail slow links on an idle node. The oldest requests finish even if every client is slow. |

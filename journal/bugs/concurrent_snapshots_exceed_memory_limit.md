@@ -12,8 +12,7 @@ A snapshot that has not got its turn at its timeout is `overloaded`.
 | 8 snapshots of another leader's table | All commit. The peak is 173 MiB. |
 | 24 snapshots of 11,000 parts of the same leader | All commit within 24 s. The peak is 167 MiB. |
 
-**Open.** On three nodes, snapshots of tables with other leaders reached 234 and 409 MiB: `tests/reproductions/snapshots_across_leaders_exceed_memory_limit.py`. The node reads such a source
-from its leader's log, and keeps that replica and the log's tail for 30 s outside every budget. That is the likely cause; it was not profiled.
+[Snapshots across leaders](snapshots_across_leaders_exceed_memory_limit.md) had another cause.
 
 **Rejected, by reasoning.** Running one snapshot at a time would delay the snapshots of many small tables, each of which waits for the store.
 

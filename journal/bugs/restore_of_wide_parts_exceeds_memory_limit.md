@@ -1,15 +1,15 @@
-# A restore of wide parts exceeds `memory-limit`
+# A restore of wide parts exceeded `memory-limit`
 
-**Open.** A model-run test found it on a938b7a6. No fix was tried.
+**Found by** a model-run test on commit a938b7a6.
 
-A node with a limit of 256 MiB undoes a drop. These are single runs without faults:
+**How it showed.** The undo of a drop of 400 parts of 2,000 files took a node with a limit of 256 MiB to 601 MiB.
 
-| Table | Peak resident memory of the drop | Of its undo |
-|---|---|---|
-| 400 parts of 2,000 files | 90 MiB | 601 MiB |
-| 10,000 parts with 15 KB of attributes | 119 MiB | 291 MiB |
-| 80,000 empty parts, beside four snapshots of them | 187 MiB | 222 MiB |
+**Cause.** A restore cloned up to 1,000 parts in one transaction, and read 256 of them at once. Binding a name whose drop is not purged yet also logs the dropped part and its retained copy.
 
-**Likely cause.** A restore clones up to 1,000 parts in one transaction, and [such a transaction](renames_of_wide_parts_exceed_memory_limit.md) is not bounded by the limit.
+**Fix.** A transaction of a restore with several clones is refused once it has read 4 MiB of manifests, on any node, and the restore halves it as before. The first 16 sources set the concurrency of the other reads. The script peaks at 130 to 155 MiB.
 
-**Test.** `tests/reproductions/restore_of_wide_parts_exceeds_memory_limit.py`.
+**Failed attempt.** [The limit of the home's leader](renames_of_wide_parts_exceed_memory_limit.md) left the peak at 660 MiB. The home was the embedded node of `deed restore`, which had no limit.
+
+**Cost.** A restore of parts with over 4 KB of manifests takes more transactions, and about every second one is a refusal.
+
+**Test.** `SourceManifestTest.RestoreDividesLargeManifestsWithoutALimit`, and `tests/reproductions/restore_of_wide_parts_exceeds_memory_limit.py`.

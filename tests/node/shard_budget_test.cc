@@ -174,6 +174,16 @@ TEST_F(SourceManifestTest, ReadsFromAnotherLeaderEndAtTheLimit) {
   EXPECT_THAT(CommitForEachPart(node, 80, clone), IsCommitted());
 }
 
+TEST_F(SourceManifestTest, SnapshotKeepsNoViewOfTheLogOfItsSource) {
+  sim::SimNode& source = cluster_.StartNode("source");
+  ASSERT_THAT(Publish(source, "t", "part"), IsCommitted());
+  sim::SimNode& node = StartLimitedNode();
+  ASSERT_THAT(Commit(node, {{Snapshot{"t", "copy"}}}), IsCommitted());
+  const LogId log = source.core().components().own_log.GetSession()->log();
+  EXPECT_EQ(node.core().components().tails.Get(log)->view(), nullptr);
+  EXPECT_THAT(ListNames(node, "copy"), ElementsAre("part"));
+}
+
 // The leader of the target may have a lower limit than the home of the restore's transactions.
 TEST_F(SourceManifestTest, RestoreDividesLargeManifestsWithoutALimit) {
   sim::SimNode& node = cluster_.StartNode("node");

@@ -1,0 +1,14 @@
+# A duplicate open upload stores its small files again
+
+**Open.** Found by the model-run tester `leads`. No fix was built.
+
+**How it shows.** The concurrent PUTs of a duplicate end in another order, and all three blobs of a part of 12 MB are stored again. No data is lost or wrong.
+
+**Cause.** `PartEncoder` packs small files in the order in which they are closed, and a chunk of a large file can end a pack at any moment.
+
+| Option, rejected by reasoning | Reason |
+|---|---|
+| Pack in the order of opening | One file that is opened first and closed last would keep all others in `TMPDIR`, so uploads that need no disk would fail without one. Concurrent PUTs are also opened in no fixed order. |
+| Pack in the order of the paths, at the end | The same need for a disk, and no small file would be uploaded before the finishing request. |
+
+**Test.** `tests/reproductions/duplicate_open_upload_stores_bytes_again.py`.
