@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/version.h"
 
 namespace deed {
 
