@@ -66,7 +66,9 @@ Task<Result<StoredTable>> ReadStoredTable(const NodeClient& node, MarkedNamespac
   table.fence = std::move(drops.fence);
   uint64_t copy_index_sum = 0;  // No term ever falls, so each further copy raises it.
   for (const pb::RestoreHistory& history : drops.restores) {
-    const uint64_t index = FindOtherRestoreIndex(history, kImportStateDigest);
+    // An undo counts too, since a restart may have forgotten the markers of its parts.
+    const uint64_t index =
+        std::max(FindOtherRestoreIndex(history, kImportStateDigest), history.records().index());
     if (index == UINT64_MAX) {
       co_return table;
     }
@@ -204,13 +206,6 @@ Task<Status> ImportRecord::ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_sour
   };
   DEED_CO_RETURN_IF_ERROR(co_await visit_source(forget_part));
   co_return co_await RetireMarkers(std::move(markers), std::move(forgotten_names));
-}
-
-// The markers are listed first, since another share imports only after its AssignToTable.
-Task<Status> ImportRecord::RetireMarkersOfOtherTable() const {
-  DEED_CO_ASSIGN_OR_RETURN(MarkerVersions markers, co_await ListMarkers());
-  DEED_CO_ASSIGN_OR_RETURN(const bool belongs_to_table, co_await BelongsToTable());
-  co_return belongs_to_table ? Status() : co_await RetireMarkers(std::move(markers), {});
 }
 
 Task<Status> ImportRecord::RetireMarkers(MarkerVersions markers,

@@ -53,8 +53,7 @@ Task<Status> ConvertCopiedTableMarker(const NodeClient& node, std::string marker
 //
 // Markers stay with the name of the namespace, whereas a transfer, a snapshot or a restore gives it
 // the parts of another table. So they are complete only beside a *table marker* with the positions
-// of the latest such events. A *retired* marker is from before the namespace was emptied, or from
-// another table.
+// of the latest such events. A *retired* marker is from before the namespace was emptied.
 class ImportRecord {
  public:
   using SourceVisit = std::function<Task<Status>(PartVisitor)>;
@@ -76,8 +75,6 @@ class ImportRecord {
   // `visit_source` visits. The others are retired, since the source may hold merged forms of their
   // parts.
   Task<Status> ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_source) const;
-  // Retires all markers, unless they are those of the namespace's table.
-  Task<Status> RetireMarkersOfOtherTable() const;
   // Gives each part of the namespace a marker, since an import under another name may have bound
   // it.
   Task<Status> MarkBoundNames() const;

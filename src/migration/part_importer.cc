@@ -57,7 +57,6 @@ Task<Status> PartImporter::Start() {
   DEED_CO_ASSIGN_OR_RETURN(has_table_marker_, co_await record_.BelongsToTable());
   is_record_complete_ = has_table_marker_ || was_namespace_empty_ || options_.is_first_import;
   if (options_.is_first_import && !was_namespace_empty_) {
-    DEED_CO_RETURN_IF_ERROR(co_await record_.RetireMarkersOfOtherTable());
     DEED_CO_RETURN_IF_ERROR(co_await record_.MarkBoundNames());
     DEED_CO_RETURN_IF_ERROR(co_await CommitTableMarker());
   }

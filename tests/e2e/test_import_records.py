@@ -88,13 +88,33 @@ def test_markers_from_before_a_copy_prove_nothing(cluster, namespace, tmp_path, 
     assert node.list_names(namespace) == ["merged"]
 
 
-def test_record_outlasts_the_import_of_an_export_and_an_undo(cluster, namespace, tmp_path):
+def test_record_outlasts_the_import_of_an_export(cluster, namespace, tmp_path):
     target = f"{namespace}.copy"
     run_json(cluster, "import", target, export_table(cluster, namespace, tmp_path / "x", "s"))
-    operation_id = run_json(cluster, "drop", target)["operation_id"]
-    cluster.run_deed("restore", target, "--before", operation_id, "--to", target)
     run_json(cluster, "import", target, create_source(tmp_path / "q", "q"))
     assert cluster.nodes[0].list_names(target) == ["q", "s"]
+
+
+def test_undo_after_a_restart_ends_the_record(cluster, namespace, tmp_path):
+    arguments = ("import", namespace, create_source(tmp_path / "source", "p1", "p2"))
+    run_json(cluster, *arguments)
+    merge_parts(cluster.nodes[0], namespace, "p1", "p2")
+    operation_id = run_json(cluster, "drop", namespace)["operation_id"]
+    cluster.run_deed(*arguments, "--restart", "--prefix", "misspelled", exit_code=2)
+    cluster.run_deed("restore", namespace, "--before", operation_id, "--to", namespace)
+    result = cluster.run_deed(*arguments, "--if-removed", "skip", exit_code=1)
+    assert b"--first-import" in result.stderr
+    assert cluster.nodes[0].list_names(namespace) == ["merged"]
+
+
+def test_first_import_keeps_the_markers_of_merged_parts(cluster, namespace, tmp_path):
+    run_json(cluster, "import", namespace, create_source(tmp_path / "old", "p1", "p2"))
+    merge_parts(cluster.nodes[0], namespace, "p1", "p2")
+    cluster.run_deed("rename-namespace", namespace, f"{namespace}.other")
+    cluster.run_deed("rename-namespace", f"{namespace}.other", namespace)
+    source = create_source(tmp_path / "new", "p1", "p2", "q")
+    run_json(cluster, "import", namespace, source, "--if-removed", "import-once", "--first-import")
+    assert cluster.nodes[0].list_names(namespace) == ["merged", "q"]
 
 
 def remove_table_markers(pool):
