@@ -413,6 +413,7 @@ class DropScenario {
     }
     reporter_.Check(status.ok(), "the final fsck has failed: {}", status.message());
     CheckIdlePoolIsErased(cluster_, reporter_);
+    CheckIdlePoolSettles(cluster_, reporter_, /*allows_views=*/true);
   }
 
   RandomSource random_;

@@ -19,17 +19,22 @@ constexpr Duration kIdlePollInterval = 15s;
 
 // Returns an empty string if the shard has no pending work.
 Task<Result<std::string>> DescribePendingWork(NodeComponents& reader, ShardId shard,
-                                              TimePoint deadline) {
+                                              bool allows_views, TimePoint deadline) {
   ReplicaLoader loader(reader.pool, reader.tails, std::move(shard));
   DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(deadline));
   const PartTable table = loader.state().part_table();
+  bool has_views = false;
+  VisitViews(table,
+             [&](const PartPointer& /*part*/, const pb::View& /*view*/) { has_views = true; });
   for (const auto& [prefix, description] :
-       {std::pair(kIntentPrefix, "an intent"), std::pair(kDecisionPrefix, "a decision"),
-        std::pair(kViewPrefix, "a view")}) {
+       {std::pair(kIntentPrefix, "an intent"), std::pair(kDecisionPrefix, "a decision")}) {
     if (const auto entry = table.map().lower_bound(prefix);
         entry != table.map().end() && entry->second->name().starts_with(prefix)) {
       co_return std::string(description);
     }
+  }
+  if (has_views && !allows_views) {
+    co_return std::string("a view");
   }
   if (HasFormerRuns(table)) {
     co_return std::string("former runs");
@@ -49,11 +54,12 @@ Task<Result<std::string>> DescribePendingWork(NodeComponents& reader, ShardId sh
 }
 
 // The reads go to the store, so no leader notices them.
-Task<Status> FindPendingWork(NodeComponents& reader) {
+Task<Status> FindPendingWork(NodeComponents& reader, bool allows_views) {
   const TimePoint deadline = reader.runtime.GetTime() + 1min;
   const auto visit = [&](std::string name) -> Task<Status> {
-    DEED_CO_ASSIGN_OR_RETURN(const std::string work,
-                             co_await DescribePendingWork(reader, ShardId(name), deadline));
+    DEED_CO_ASSIGN_OR_RETURN(
+        const std::string work,
+        co_await DescribePendingWork(reader, ShardId(name), allows_views, deadline));
     co_return work.empty()
         ? Status()
         : MakeError(StatusCode::kUnavailable, "{} has {}", FormatShardName(name), work);
@@ -63,14 +69,14 @@ Task<Status> FindPendingWork(NodeComponents& reader) {
 
 }  // namespace
 
-void CheckIdlePoolSettles(Cluster& cluster, Reporter& reporter) {
+void CheckIdlePoolSettles(Cluster& cluster, Reporter& reporter, bool allows_views) {
   reporter.Trace("the pool is idle");
   SimNode& reader = cluster.StartNode("idle-reader", NodeMode::kReadOnly);
   const TimePoint deadline = cluster.scheduler().GetTime() + kIdleTimeout;
   Status status;
   do {
     cluster.scheduler().RunFor(kIdlePollInterval);
-    status = reader.Run(FindPendingWork(reader.core().components()));
+    status = reader.Run(FindPendingWork(reader.core().components(), allows_views));
   } while (!status.ok() && cluster.scheduler().GetTime() < deadline);
   reporter.Check(status.ok(), "liveness: the idle pool does not settle: {}", status.message());
   cluster.CloseNode(reader);

@@ -12,7 +12,7 @@ simulator's pauses let the clock advance.
 follow both proofs of a segment. Reading each bucket's mirror after its own write is not enough: one bucket may be written and checked before a deletion, and the other after it.
 Comparing `Date` headers was rejected, since that is still a limit on the age.
 
-Half of the simulator's longer pauses now stop the monotonic clock (`SimRuntime::PauseMachine`), and a bucket may return empty after 10 ms instead of 2 s. Such a process restarts 3 s later.
+Half of the simulator's pauses now stop the monotonic clock (`SimRuntime::PauseMachine`), and a bucket may return empty after 10 ms instead of 2 s. Such a process restarts 3 s later.
 At first its clock caught up instead, which no real one does. The store's offset (S83), learned during the lag, then put timestamps into the future, and three of 1,500 seeds reported an early expiry.
 
 **Cost.** This includes the [read of the head](paused_leader_commits_to_abandoned_buckets.md), which takes longer than the checks. The figures are from `deed-load-sim SCENARIO`, seed 1.

@@ -6,4 +6,6 @@
 
 **Cause.** A slow clock is corrected only to the lower bound of the store's, and the TTL counted from that time.
 
-It shares its fix, its cost and its test with [the slow store clock](slow_store_clock_ends_ttl_early.md).
+It shares its fix and its cost with [the slow store clock](slow_store_clock_ends_ttl_early.md).
+
+**Test.** `TtlTest.ALaggingDateHeaderBesideASlowClockShortensNoTtl`.

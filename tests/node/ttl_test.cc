@@ -110,6 +110,15 @@ INSTANTIATE_TEST_SUITE_P(Errors, WrongClockTtlTest,
                                             ::testing::Values(-600'000, -1500, 0, 600'000),
                                             ::testing::Bool()));
 
+TEST_F(TtlTest, ALaggingDateHeaderBesideASlowClockShortensNoTtl) {
+  sim::SimNode& node = StartNodeWithErrors("n0", -1500ms, -950ms);
+  const Put marker = CreateTtlPut("t", "marker", 20s);
+  const TimePoint start_time = GetTime();
+  ASSERT_THAT(Commit(node, {{marker}}), IsCommitted());
+  cluster_.CrashNode(node);
+  EXPECT_THAT(MeasureLifetime(cluster_.StartNode("n1"), marker, start_time), IsWithin(20s, 23s));
+}
+
 // The parameter is the time from the end of the pause to the commits. The first ones precede the
 // first reply of the store.
 class PausedClockTtlTest : public TtlTest, public ::testing::WithParamInterface<int> {};
@@ -245,9 +254,10 @@ class StoredTtlTest : public TtlTest {
   sim::SimNode& StartLeaderOfStoredMarkers() {
     GetLeaderTuning().catalog.flush_bytes = 4096;
     GetLeaderTuning().catalog.cache_bytes = 0;
+    GetLeaderTuning().catalog.runs.block_bytes = 256;  // So only a scan reads a whole run.
     sim::SimNode& node = cluster_.StartNode("n0");
     start_time_ = GetTime();
-    EXPECT_THAT(Commit(node, CreateTtlPuts("t", 500, 15s)), IsCommitted());
+    EXPECT_THAT(Commit(node, CreateTtlPuts("t", 9000, 15s)), IsCommitted());
     RunFor(5s);
     sim::SimNode& leader = RestartNode(node);
     EXPECT_THAT(Commit(leader, {{CreateTtlPut("t", "kept"), CreateTtlPut("u", "kept")}}),
@@ -279,19 +289,24 @@ TEST_F(StoredTtlTest, PartsExpireAfterAnExchangeAndItsUndoDuringTheirScan) {
     ASSERT_THAT(Commit(leader, exchange), IsCommitted());
   }
   RunFor(start_time_ + 14s - GetTime());
+  // An exchange shares the scan's read of the index. So only the read of the blocks and its
+  // hedges are held.
+  std::vector<size_t> read_sizes;
   TimePoint release_time = kNoDeadline;
   leader.store().SetInterceptor([&](const sim::StoreEvent& event) {
-    if (!IsRunRead(event) || GetCounter("node.expiry_scans") == 0 || release_time != kNoDeadline) {
+    if (!IsRunRead(event) || GetCounter("node.expiry_scans") == 0) {
       return Duration::zero();
     }
-    release_time = GetTime() + 2s;
-    return Duration(2s);
+    read_sizes.push_back(event.body_bytes);
+    release_time = read_sizes.size() == 2 ? GetTime() + 2s : release_time;
+    return read_sizes.size() >= 2 && event.body_bytes == read_sizes[1] ? release_time - GetTime()
+                                                                       : Duration::zero();
   });
   ASSERT_TRUE(cluster_.scheduler().RunUntil([&] { return release_time != kNoDeadline; }, 10s));
-  // The shard that gets the run must not remove its parts meanwhile.
-  RunFor(1900ms);
+  RunFor(1800ms);
   ASSERT_THAT(Commit(leader, exchange), IsCommitted());
-  RunFor(std::max(release_time + 5ms - GetTime(), Duration::zero()));
+  ASSERT_LT(GetTime(), release_time);
+  RunFor(release_time + 80ms - GetTime());  // After the scan, and before the next pass.
   ASSERT_THAT(Commit(leader, exchange), IsCommitted());
   RunFor(10s);
   leader.store().SetInterceptor(nullptr);

@@ -2,7 +2,7 @@
 
 Two transactions each move a part from another namespace into one partition of `table`. The first
 is prepared, but its coordinator cannot write to the store. The second is decided. Then all servers
-are killed, and read-only commands read `table`. With --control, the two use different partitions.
+are killed, and commands read `table`. With --control, the two use different partitions.
 """
 
 import contextlib
@@ -19,6 +19,7 @@ from _deployment import (
     report_findings,
     send_request,
 )
+from _shards import start_reader_endpoint
 
 IS_CONTROL = "--control" in sys.argv
 TIMEOUT_S = 15
@@ -46,7 +47,7 @@ def set_fault_rule(deployment, rule):
     send_request(deployment.endpoint, "PUT", "/_emulator/faults", json.dumps(rule))
 
 
-def main():
+def main(is_read_only=False):
     findings = []
     with Deployment() as deployment:
         nodes = [
@@ -79,6 +80,8 @@ def main():
             node["process"].kill()
             node["process"].wait()
         set_fault_rule(deployment, {})
+        if is_read_only:
+            deployment.endpoint = start_reader_endpoint(deployment.endpoint)
 
         timeout = ["--timeout", str(TIMEOUT_S)]
         source = deployment.run_command("ls", "staging_2", "--json", *timeout)
@@ -99,4 +102,5 @@ def main():
     report_findings(findings, "the reads did not wait for a leader")
 
 
-main()
+if __name__ == "__main__":
+    main()
