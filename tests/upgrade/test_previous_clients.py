@@ -32,4 +32,11 @@ def test_python_example(previous_source_directory, cluster, namespace):
 def test_python_client_passes_its_own_tests(previous_source_directory, tmp_path):
     command = (sys.executable, "-m", "pytest", f"--basetemp={tmp_path}", "tests/python_client")
     env = {"DEED_BIN_DIR": str(BINARY_DIRECTORY.resolve())}
-    run_command(*command, env=env, cwd=previous_source_directory)
+    # Finishing an open upload now needs `put_numbers`, which is an upgrade step in the changelog.
+    open_upload_tests = "tests/python_client/test_open_upload_calls.py"
+    run_command(*command, f"--ignore={open_upload_tests}", env=env, cwd=previous_source_directory)
+    if (previous_source_directory / open_upload_tests).exists():
+        command = (*command[:-1], open_upload_tests)
+        result = run_command(*command, env=env, cwd=previous_source_directory, exit_code=1)
+        failures = result.stdout.partition("= FAILURES =")[2].split("\n___")[1:]
+        assert failures and all("the put_numbers of all files" in text for text in failures)
