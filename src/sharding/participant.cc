@@ -61,6 +61,10 @@ class Participant {
       DEED_CO_RETURN_IF_ERROR(
           co_await writer.WaitUntilEffective(writer.GetAppendedPosition(), deadline_));
     }
+    if (step_.has_lock() && PassesRuns(lock_step_.mode())) {  // S116
+      DEED_CO_RETURN_IF_ERROR(
+          co_await own_log_.catalog_maintainer().CheckPlacement(shard_, deadline_));
+    }
     DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(session_, shard_, deadline_));
     switch (step_.step_case()) {
       case pb::ShardRequest::kLock:

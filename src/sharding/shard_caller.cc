@@ -4,7 +4,7 @@
 #include "catalog/queries.h"
 #include "format/shard_name.h"
 #include "runtime/backoff.h"
-#include "sharding/placement_guard.h"
+#include "sharding/participant.h"
 
 namespace deed {
 
@@ -26,8 +26,8 @@ Task<Result<pb::Reply>> ShardCaller::CallOnce(const ShardId& id, PeerRequest& re
                                               TimePoint deadline) {
   while (true) {
     if (ShardLeaderPointer shard = own_log_.Find(id)) {
-      co_return co_await ServeGuardedShardRequest(runtime_, retention_, own_log_, std::move(shard),
-                                                  request, deadline);
+      co_return co_await ServeShardRequest(runtime_, retention_, own_log_, std::move(shard),
+                                           request, deadline);
     }
     if (const std::optional<Route> route = directory_.FindRoute(id)) {
       runtime_.Count<"shard.peer_requests">();
