@@ -17,6 +17,7 @@ struct ShardDrops {
   pb::DropFence fence;                       // The positions at which they were read.
   std::vector<pb::DropHistory> histories;    // By shard number.
   std::vector<pb::RestoreHistory> restores;  // The same.
+  uint64_t native_change_time_ms = 0;        // The greatest of their timelines.
 };
 
 // Returns the size of a part name or a prefix, and 53 bits of its SHA-256. State that outlasts an

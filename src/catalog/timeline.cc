@@ -5,6 +5,7 @@
 
 #include "catalog/drop_history.h"
 #include "catalog/restore_history.h"
+#include "format/principal.h"
 
 namespace deed {
 namespace {
@@ -74,6 +75,13 @@ void Timeline::AddDispute(const pb::Timeline::Dispute& dispute) {
 }
 
 void Timeline::RecordDrops(const pb::Change& change) {
+  const std::string& principal =
+      change.has_receipt() ? change.receipt().principal() : change.principal();
+  if (!change.is_relocation() && !change.is_move() &&
+      !principal.starts_with(kGatewayPrincipalPrefix)) {
+    message_.set_native_change_time_ms(
+        std::max(message_.native_change_time_ms(), change.time_ms()));
+  }
   if (const int count = change.dropped_prefix_digests_size(); count > 0) {
     pb::DropHistory drops;
     drops.mutable_indexes()->Resize(count, change.last_index());
@@ -97,6 +105,8 @@ void Timeline::Merge(const pb::Timeline& later) {
   }
   message_.set_move_index(std::max(message_.move_index(), later.move_index()));
   RecordTransfer(later.transfer_index());
+  message_.set_native_change_time_ms(
+      std::max(message_.native_change_time_ms(), later.native_change_time_ms()));
   message_.set_has_removal(message_.has_removal() || later.has_removal());
   RecordFutureTime(later.max_future_time_ms());
   if (later.has_dispute()) {

@@ -28,7 +28,8 @@ class Timeline {
   // Notes that the transaction at `index` has the timestamp `time_ms` by the store's clock, and
   // that its leader's clock showed `own_time_ms`. Either may be the wrong one.
   void RecordDispute(uint64_t index, uint64_t time_ms, uint64_t own_time_ms);
-  // Records the drops and the restore of `change`, which is the first one of its transaction.
+  // Records the drops, the restore and the sender of `change`, which is the first one of its
+  // transaction.
   void RecordDrops(const pb::Change& change);
   void RecordTransfer(uint64_t index) {
     message_.set_transfer_index(std::max(message_.transfer_index(), index));

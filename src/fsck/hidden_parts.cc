@@ -101,6 +101,7 @@ Task<Result<std::vector<PartPointer>>> FindHiddenParts(FsckContext& context,
   if (std::ranges::none_of(state.part_table().runs().GetRuns(), IsUnfilteredShare)) {
     co_return parts;
   }
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): `state` may advance meanwhile.
   const PartTable table = state.part_table();
   const pb::Timeline timeline = state.timeline().message();
   std::vector<std::string> names;

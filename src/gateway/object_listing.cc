@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/timeline.h"
 #include "s3_server/s3_error.h"
 
 namespace deed {
@@ -31,13 +32,20 @@ Task<Result<PartPage>> ListBucketPage(PoolClient client, std::string bucket, Lis
   uint64_t start_time_ms = options.revision.empty() ? now_ms : TakeStartTimeMs(options.revision);
   Result<PartPage> page = co_await client.ListParts(bucket, options);
   if (page.code() == StatusCode::kExpired) {
+    const Status expiry =
+        MakeS3Error(S3ErrorCode::kInvalidArgument, "continuation-token has expired: {}",
+                    page.status().message());
     if (client.GetCorrectedTimeMs() < start_time_ms + retention.count()) {
-      co_return MakeS3Error(S3ErrorCode::kInvalidArgument, "continuation-token has expired: {}",
-                            page.status().message());
+      co_return expiry;
     }
     options.revision.clear();
-    start_time_ms = now_ms;
     page = co_await client.ListParts(bucket, std::move(options));
+    // This read follows the page, so it covers every change between the two instants.
+    DEED_CO_ASSIGN_OR_RETURN(const uint64_t change_time_ms,
+                             co_await client.ReadNativeChangeTimeMs(bucket));
+    if (change_time_ms + Timeline::kMaxSkewMs >= std::exchange(start_time_ms, now_ms)) {
+      co_return expiry;
+    }
   }
   if (page.ok()) {
     page->revision = fmt::format("{}{}{}", start_time_ms, kTimeSeparator, page->revision);

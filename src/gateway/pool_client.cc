@@ -146,6 +146,10 @@ Task<Result<pb::Properties>> PoolClient::ReadProperties(std::string namespace_na
   return service_.ReadStoredProperties(std::move(namespace_name), service_.GetDeadline(timeout_));
 }
 
+Task<Result<uint64_t>> PoolClient::ReadNativeChangeTimeMs(std::string namespace_name) const {
+  return service_.ReadNativeChangeTimeMs(std::move(namespace_name), service_.GetDeadline(timeout_));
+}
+
 Task<Status> PoolClient::EndDeletion(std::string namespace_name) const {
   DEED_CO_ASSIGN_OR_RETURN(const bool is_deleted, co_await IsDeleted(namespace_name));
   if (!is_deleted) {

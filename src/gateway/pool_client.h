@@ -51,6 +51,7 @@ class PoolClient {
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options) const;
   Task<Result<bool>> IsDeleted(std::string namespace_name) const;
   Task<Result<pb::Properties>> ReadProperties(std::string namespace_name) const;
+  Task<Result<uint64_t>> ReadNativeChangeTimeMs(std::string namespace_name) const;
   // Creates the gateway's own namespace `namespace_name` again if it is deleted.
   Task<Status> EndDeletion(std::string namespace_name) const;
   // Returns each bucket for which the namespace `get_namespace(bucket)` was ever written.

@@ -7,11 +7,11 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "format/principal.h"
 
 namespace deed {
 namespace {
 
-constexpr std::string_view kGatewayPrincipalPrefix = "s3-key:";
 constexpr size_t kMaxSecretBytes = 4096;
 constexpr size_t kMaxCredentialNameBytes = 500;  // With its prefix, it is a valid principal.
 

@@ -8,6 +8,7 @@
 #include "attempt/store_controller.h"
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/drop_history.h"
 #include "catalog/resolved_size.h"
 #include "data/disk_cache.h"
 #include "data/part_locations.h"
@@ -276,6 +277,13 @@ Task<Result<bool>> NodeService::ReleaseView(ViewRequest request) {
 Task<Result<pb::Properties>> NodeService::ReadStoredProperties(std::string namespace_name,
                                                                TimePoint deadline) {
   return core_.ReadStoredProperties(std::move(namespace_name), deadline);
+}
+
+Task<Result<uint64_t>> NodeService::ReadNativeChangeTimeMs(std::string namespace_name,
+                                                           TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops,
+                           co_await core_.ReadDrops(std::move(namespace_name), deadline));
+  co_return drops.native_change_time_ms;
 }
 
 Task<Result<VersionedProperties>> NodeService::GetProperties(std::string namespace_name,

@@ -79,3 +79,24 @@ def test_continuation_token_outlives_its_revision(start_cluster, namespace):
     recent_token = f"{position}.{int(time_ms) + 3_600_000}.{revision}"
     response = client.request("GET", list_type=2, continuation_token=recent_token)
     assert b"has expired" in response.expect(400).body
+
+
+def test_expired_continuation_token_fails_after_a_merge(start_cluster, namespace):
+    cluster = start_cluster(1, "--gc-retention", "0", "--gc-interval", "0.2")
+    node = cluster.nodes[0]
+    client = BucketClient(cluster, node, namespace)
+    for name in NAMES:
+        client.put(name)
+    first = client.request("GET", list_type=2, max_keys=2).expect(200)
+    (token,) = find_texts(first, "NextContinuationToken")
+    rename = {"type": "rename", "namespace": namespace, "name": "d", "to_name": "0"}
+    node.commit(rename).expect(200)
+
+    def has_expired():
+        page = client.request("GET", list_type=2, continuation_token=token)
+        if page.status == 400:
+            return b"has expired" in page.body
+        assert find_texts(page.expect(200), "Contents/Key") == ["c", "d"]
+        return False
+
+    wait_until(has_expired, timeout_s=60)
