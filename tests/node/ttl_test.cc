@@ -308,8 +308,9 @@ TEST_F(StoredTtlTest, PartsExpireAfterAnExchangeAndItsUndoDuringTheirScan) {
   ASSERT_LT(GetTime(), release_time);
   RunFor(release_time + 80ms - GetTime());  // After the scan, and before the next pass.
   ASSERT_THAT(Commit(leader, exchange), IsCommitted());
-  RunFor(10s);
+  RunFor(1200ms);  // A later compaction would cause another scan.
   leader.store().SetInterceptor(nullptr);
+  EXPECT_EQ(GetCounter("node.parts_expired"), 9000);
   EXPECT_THAT(ListNames(leader, "t"), ::testing::ElementsAre("kept"));
 }
 
