@@ -13,4 +13,4 @@ This one is readable, and its binding no longer lists the log.
 **Limits.** The loss names its slots, but no namespace. The intact later segments are not replayed, since the successor may have bound their names again.
 The gap is visible only until the collector retires the log.
 
-**Tests.** `ZonalGapTest.RepairReportsTheLossAfterATakeoverAcrossAGap`, and the script of this name, which needs 0.3.0.
+**Tests.** `AnyQuorumGapTest.RepairReportsTheLossAfterATakeoverAcrossAGap`, and the script of this name, which needs 0.3.0.

@@ -70,7 +70,15 @@ class FallbackGapTest : public ZonalGapTest {
   FallbackGapTest() : ZonalGapTest(/*allows_fallback=*/true) {}
 };
 
-TEST_F(ZonalGapTest, LongGapIsCorruptUntilADiscard) {
+// The parameter allows the fallback.
+class AnyQuorumGapTest : public ZonalGapTest, public ::testing::WithParamInterface<bool> {
+ protected:
+  AnyQuorumGapTest() : ZonalGapTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Zonal, AnyQuorumGapTest, ::testing::Bool());
+
+TEST_P(AnyQuorumGapTest, LongGapIsCorruptUntilADiscard) {
   PublishParts(60);
   CrashAndLoseSlots(5, 59);
   sim::SimNode& successor = cluster.StartNode("successor");
@@ -81,7 +89,7 @@ TEST_F(ZonalGapTest, LongGapIsCorruptUntilADiscard) {
   EXPECT_THAT(Repair({.verify_data = true}).remaining_problems, IsEmpty());
 }
 
-TEST_F(ZonalGapTest, LongLostEndIsCorruptUntilADiscard) {
+TEST_P(AnyQuorumGapTest, LongLostEndIsCorruptUntilADiscard) {
   PublishParts(22);
   CrashAndLoseSlots(5, 22);
   EXPECT_EQ(ResolvePart(cluster.StartNode("successor"), "21"), StatusCode::kCorrupt);
@@ -90,7 +98,7 @@ TEST_F(ZonalGapTest, LongLostEndIsCorruptUntilADiscard) {
   EXPECT_THAT(Repair({.verify_data = true}).remaining_problems, IsEmpty());
 }
 
-TEST_F(ZonalGapTest, OneCurrentMirrorOfTwoReachableOnesShowsTheGap) {
+TEST_P(AnyQuorumGapTest, OneCurrentMirrorOfTwoReachableOnesShowsTheGap) {
   PublishParts(1);
   RejectMirrorWrites(2);
   PublishParts(39);
@@ -124,7 +132,7 @@ TEST_F(FallbackGapTest, GapIsReportedAlthoughTheMirrorsRejectedWrites) {
             StatusCode::kCorrupt);
 }
 
-TEST_F(ZonalGapTest, FollowerDoesNotSealOverAGapAfterTheMirroredPosition) {
+TEST_P(AnyQuorumGapTest, FollowerDoesNotSealOverAGapAfterTheMirroredPosition) {
   PublishParts(1);
   sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
   LogTail tail(reader.pool(), log_);
@@ -134,7 +142,7 @@ TEST_F(ZonalGapTest, FollowerDoesNotSealOverAGapAfterTheMirroredPosition) {
   EXPECT_EQ(reader.Run(tail.Seal(kNoDeadline)).code(), StatusCode::kCorrupt);
 }
 
-TEST_F(ZonalGapTest, FollowerOfAnOpenLogReportsAGapAfterTheMirroredPosition) {
+TEST_P(AnyQuorumGapTest, FollowerOfAnOpenLogReportsAGapAfterTheMirroredPosition) {
   PublishParts(1);
   sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
   LogTail tail(reader.pool(), log_);
@@ -144,7 +152,7 @@ TEST_F(ZonalGapTest, FollowerOfAnOpenLogReportsAGapAfterTheMirroredPosition) {
   EXPECT_EQ(reader.Run(tail.Refresh(kNoDeadline)).code(), StatusCode::kCorrupt);
 }
 
-TEST_F(ZonalGapTest, RepairReportsTheLossAfterATakeoverAcrossAGap) {
+TEST_P(AnyQuorumGapTest, RepairReportsTheLossAfterATakeoverAcrossAGap) {
   const std::string mirror_key = GetZonalKey(GetHeadKey(log_));
   PublishParts(5);
   const StoredObject early_mirror = *GetBucket(0).objects().Get(mirror_key);
@@ -157,7 +165,8 @@ TEST_F(ZonalGapTest, RepairReportsTheLossAfterATakeoverAcrossAGap) {
     }
   };
 
-  // Like a node of 0.3.0, the successor does not see the mirrored position.
+  // Like a node of 0.3.0, the successor sees neither the mirrored position nor a standard copy.
+  std::ignore = GetObjects().Delete(ObjectId::ForSegment(log_, 59).ToKey());
   replace_mirrors(early_mirror);
   GetConfig().tuning.leader.adoption_checkpoint_delay = 1s;
   ASSERT_THAT(Publish(cluster.StartNode("successor"), "table", "later"), IsCommitted());
