@@ -98,8 +98,9 @@ Task<Status> BackupOracle::CheckImportMarkers(const NodeClient& destination, Poo
     }
     std::string expected_name = prefix + "table-copied";
     if (has_recovery_ended) {
-      DEED_CO_ASSIGN_OR_RETURN(expected_name,
-                               co_await ReadTableMarkerName(destination, {prefix, table}));
+      DEED_CO_ASSIGN_OR_RETURN(
+          expected_name, co_await ReadTableMarkerName(
+                             destination, {std::string(kMarkerNamespaces.front()), prefix, table}));
     }
     reporter_.Check(markers.contains(expected_name),
                     "S104: the backup of database {} lacks the table marker {}", database,

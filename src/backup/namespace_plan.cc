@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "backup/parallel_jobs.h"
+#include "backup/pending_switches.h"
 #include "base/bytes.h"
 #include "base/errors.h"
 #include "base/names.h"
@@ -153,7 +154,7 @@ class NamespacePlanner {
   // it has a copied table marker. Both kinds follow all other markers of their prefix.
   void PlanTableMarker(PartInfo info) {
     const std::string name = GetCopiedTableMarkerName(info.name);
-    if ((info.name == name || table_marker_names_.contains(info.name)) &&
+    if (table_marker_names_.contains(info.name) &&
         std::exchange(last_table_marker_name_, name) != name) {
       info.name = name;
       PlanSourcePart(std::move(info));
@@ -245,6 +246,7 @@ Task<Result<std::vector<NamespacePlan>>> PlanNamespaces(const NodeClient& source
     marker_prefixes.insert(GetImportMarkerPrefix(view.namespace_name));
   }
   DEED_CO_ASSIGN_OR_RETURN(const auto marked, co_await ListMarkedSources(source, views));
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_backup, co_await CanHavePendingSwitches(source));
   std::set<std::string> table_marker_names;
   const auto select_markers = [&](size_t index) -> Task<Status> {
     // A source that is or was a backup has the markers of its empty tables, but not those tables.
@@ -253,6 +255,9 @@ Task<Result<std::vector<NamespacePlan>>> PlanNamespaces(const NodeClient& source
       DEED_CO_ASSIGN_OR_RETURN(std::string name,
                                co_await ReadTableMarkerName(source, marked[index]));
       table_marker_names.insert(std::move(name));
+      if (is_backup) {
+        table_marker_names.insert(GetCopiedTableMarkerName(marked[index].marker_prefix));
+      }
     }
     co_return Status();
   };

@@ -64,6 +64,10 @@ Task<Result<StoredTable>> ReadStoredTable(const NodeClient& node, MarkedNamespac
     DEED_CO_ASSIGN_OR_RETURN(table.properties, co_await node.ReadStoredProperties(marked.name));
   }
   table.fence = std::move(drops.fence);
+  // A repair that discards markers enters the restore history of their namespace.
+  DEED_CO_ASSIGN_OR_RETURN(const ShardDrops markers,
+                           co_await node.ReadDrops(marked.marker_namespace));
+  drops.restores.insert(drops.restores.end(), markers.restores.begin(), markers.restores.end());
   uint64_t copy_index_sum = 0;  // No term ever falls, so each further copy raises it.
   for (const pb::RestoreHistory& history : drops.restores) {
     // An undo counts too, since a restart may have forgotten the markers of its parts.
@@ -125,7 +129,7 @@ Task<Result<std::vector<MarkedNamespace>>> ListMarkedNamespaces(
   for (bool is_truncated = true; is_truncated;) {
     DEED_CO_ASSIGN_OR_RETURN(const PartPage page, co_await node.RunWithRetries(list_page));
     for (const std::string& prefix : page.common_prefixes) {
-      namespaces.push_back({prefix, names[prefix]});
+      namespaces.push_back({marker_namespace, prefix, names[prefix]});
     }
     options = {.limit = kMaxListLimit, .page_token = page.next_page_token};
     is_truncated = page.is_truncated;
@@ -158,8 +162,9 @@ ImportRecord::ImportRecord(const NodeClient& node, std::string namespace_name)
       marker_prefix_(GetImportMarkerPrefix(namespace_name_)) {}
 
 Task<Result<ImportRecord::TableState>> ImportRecord::ReadTable() {
-  DEED_CO_ASSIGN_OR_RETURN(StoredTable table,
-                           co_await WaitForStoredTable(node_, {marker_prefix_, namespace_name_}));
+  DEED_CO_ASSIGN_OR_RETURN(
+      StoredTable table,
+      co_await WaitForStoredTable(node_, {marker_namespace_, marker_prefix_, namespace_name_}));
   if (table_marker_name_.empty()) {
     table_marker_name_ = table.marker_name;
   } else if (table.marker_name != table_marker_name_) {

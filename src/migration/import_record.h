@@ -28,6 +28,7 @@ std::string GetCopiedTableMarkerName(std::string_view marker_name);
 
 // A namespace that has markers.
 struct MarkedNamespace {
+  std::string marker_namespace;
   std::string marker_prefix;
   // Empty if it was never written in this pool, since a backup omits empty namespaces.
   std::string name;

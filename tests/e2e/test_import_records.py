@@ -117,6 +117,16 @@ def test_first_import_keeps_the_markers_of_merged_parts(cluster, namespace, tmp_
     assert cluster.nodes[0].list_names(namespace) == ["merged", "q"]
 
 
+def test_history_of_the_marker_namespace_ends_the_record(start_cluster, tmp_path):
+    """A stated sequence makes the same entry in the restore history as a discarding repair."""
+    cluster = start_cluster(1, "--in-memory")
+    run_json(cluster, "import", "t", create_source(tmp_path / "old", "p"))
+    put = {"type": "put", "namespace": "~deed-import", "name": "x", "empty": True, "sequence": 99}
+    cluster.nodes[0].commit(put).expect(200)
+    result = cluster.run_deed("import", "t", create_source(tmp_path / "new", "q"), exit_code=1)
+    assert b"--first-import" in result.stderr
+
+
 def remove_table_markers(pool):
     """Leaves the markers that version 0.5 writes."""
     names = [name for name in list_manifest_ids(pool, "~deed-import") if "/table-" in name]
