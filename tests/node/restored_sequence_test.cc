@@ -34,9 +34,9 @@ class RestoredSequenceTest : public ::testing::TestWithParam<bool> {
   }
 
   // The later names get the higher sequences.
-  void FillSource(uint64_t first_sequence) {
+  void FillSource(uint64_t first_sequence, uint64_t step = 100) {
     for (int index = 0; index < kPartCount; ++index) {
-      InsertPart("source", fmt::format("p{:02}", index), first_sequence + index * 100);
+      InsertPart("source", fmt::format("p{:02}", index), first_sequence + index * step);
     }
   }
 
@@ -78,7 +78,7 @@ class RestoredSequenceTest : public ::testing::TestWithParam<bool> {
 };
 
 TEST_P(RestoredSequenceTest, AWriteDuringARestoreFollowsAllRestoredParts) {
-  FillSource(1'000'000'000);
+  FillSource(1'000'000'000, /*step=*/1'000'000);
   RestoreRequest request = CreateRequest("source", "target");
   ASSERT_TRUE(RestoreBatch(request));
   const uint64_t max_sequence = ListSequences("source").rbegin()->second;
