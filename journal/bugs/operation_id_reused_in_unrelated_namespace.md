@@ -16,6 +16,15 @@ answers `refused` for the whole pool stops every use. So a token for one prefix 
 [a bug that was fixed](restore_key_blocks_operation_in_readable_namespace.md). Ids cannot be scoped by token instead, because a retry may have a rotated token, or none in the library.
 S13 of 0.3.0 also identifies an operation by its id and its home, and its manual defines a wait only in the home. So a program of 0.3.0 may use one id in two tables, and any fix rejects it.
 
+**Second attempt, for 0.6.0.** A prototype added one of 16 pool-wide namespaces to the id claims of every plain id that is not derived. With seed 1 of `deed-load-sim`, `healthy` then had a publish p50 of 192 ms and a p99 of 274 ms,
+and missed five targets that it had met. `brownout` missed two, and `killed_leader` and `paused_leader` none. Seven of 62 tests of ids and receipts failed, for reasons that were not traced. That cost would be acceptable.
+The prototype was not completed, and nothing shows that it cannot be. It still needs these parts:
+
+- An abort must take that claim too, and must neither report nor stop the operation of a home that its token cannot use.
+- The operations of earlier releases have no such claim, so an abort in an upgraded pool must search all namespaces.
+- Listings, backups and erasures must treat these namespaces as internal.
+- The manual's promise that two operations with one plain id and no common namespace are independent must be withdrawn, with an upgrade step. Derived ids need a decision of their own, since one key may serve several tables.
+
 **Rejected.** An error for an abort in an unrelated namespace. That request is identical to the abort of an operation that is still on its way to this namespace, which must be `refused` (OUT3).
 
 **Why a plain id needs a second write.** Take two uses of one plain id in namespaces with different leaders. The first is acknowledged after one write, to its own leader's log, and all
