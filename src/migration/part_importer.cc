@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "copy/part_uploader.h"
 #include "copy/verifying_sink.h"
+#include "format/shards.pb.h"
 #include "migration/export_index.h"
 #include "migration/source_reader.h"
 #include "runtime/combinators.h"
