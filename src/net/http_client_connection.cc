@@ -86,6 +86,7 @@ void HttpClientConnection::CloseIfStale() {
   }
   if (IsSuspect()) {
     origin_.loop.Count<"net.suspect_connection_closed">();
+    stream_->GetSocket().EnableResetOnClose();  // See RecordResponse.
     stream_.reset();
   } else if (!stream_->IsOpenAndIdle()) {
     origin_.loop.Count<"net.stale_connection_closed">();
@@ -126,6 +127,8 @@ void HttpClientConnection::RecordResponse(const HttpResponse& response) {
   }
   if (origin_.indicates_server_fault && origin_.indicates_server_fault(response)) {
     is_reusable_ = false;
+    // After a FIN, the port would stay in TIME_WAIT, and an outage would use up all ports.
+    stream_->GetSocket().EnableResetOnClose();
     // One address may be a load balancer, whose other connections lead to other servers.
     if (origin_.dialer.HasSeveralAddresses()) {
       origin_.faulty_server = {endpoint_, last_response_time_};

@@ -90,6 +90,21 @@ TEST_F(HttpClientTest, ConnectionClosedWhileIdleIsNotReused) {
   });
 }
 
+// Unlike a FIN, a reset leaves no port in TIME_WAIT.
+TEST_F(HttpClientTest, ResetsTheConnectionAfterAServerFault) {
+  const auto test = [&]() -> Task<> {
+    const auto response = StartSend();
+    const auto stream = co_await AcceptRequest();
+    co_await WriteText(*stream, "HTTP/1.1 503 Unavailable\r\nContent-Length: 0\r\n\r\n");
+    EXPECT_TRUE((co_await response.Take()).ok());
+    const Status status = co_await stream->ReadMoreInput(loop_.GetTime() + kTestTimeout);
+    EXPECT_THAT(status.message(), HasSubstr("reset"));
+  };
+  RunTest(test, {.indicates_server_fault = [](const HttpResponse& response) {
+            return response.status == 503;
+          }});
+}
+
 TEST_F(HttpClientTest, ClosesTheConnectionAfterConnectionCloseOrAServerFault) {
   const auto test = [&]() -> Task<> {
     for (const char* head : {"HTTP/1.1 200 OK\r\nConnection: close", "HTTP/1.1 502 Bad Gateway"}) {
