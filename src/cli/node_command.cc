@@ -13,7 +13,6 @@
 #include "runtime/allocator.h"
 #include "runtime/termination_signals.h"
 #include "server/api_server.h"
-#include "service/node_service.h"
 
 namespace deed {
 namespace {
@@ -75,8 +74,11 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
   node.slow_request_threshold = arguments.settings.slow_request_threshold;
   node.pool_settings = arguments.settings.pool;
   node.collector = arguments.settings.collector;
+  const auto check_retention = [&gateway = arguments.gateway](std::chrono::milliseconds retention) {
+    return gateway.listen_address.empty() ? Status() : gateway.CheckReceiptRetention(retention);
+  };
   // The node's threads inherit the blocked signals, while this one lets them interrupt a slow open.
-  auto opening = std::async(std::launch::async, OpenNodeWithPlan, node, memory);
+  auto opening = std::async(std::launch::async, OpenNodeWithPlan, node, memory, check_retention);
   signals.Unblock();
   opening.wait();
   signals.Block();
@@ -85,8 +87,6 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
 
 Result<std::unique_ptr<Gateway>> StartGateway(Node& node, const GatewayArguments& arguments,
                                               const ApiServerOptions& api) {
-  DEED_RETURN_IF_ERROR(
-      arguments.CheckReceiptRetention(GetServerHost(node).service.GetReceiptRetention()));
   return Gateway::Start(GetServerHost(node),
                         {.http = {.listen_address = arguments.listen_address,
                                   .max_connection_count = api.http.max_connection_count,

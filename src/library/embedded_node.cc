@@ -54,7 +54,8 @@ Task<Result<std::string>> ReadOwnSecret(PoolAccess& pool) {
 namespace {
 
 Result<std::unique_ptr<Node>> StartNode(NodeOptions options, const MemoryPlan& plan,
-                                        StoreCheckTime check_time) {
+                                        StoreCheckTime check_time,
+                                        const RetentionCheck& retention_check = nullptr) {
   options.memory_limit_bytes = plan.memory_limit_bytes;
   options.buffer_limit_bytes = plan.buffer_limit_bytes;
   options.cache_limit_bytes = plan.cache_limit_bytes;
@@ -63,7 +64,7 @@ Result<std::unique_ptr<Node>> StartNode(NodeOptions options, const MemoryPlan& p
   DEED_RETURN_IF_ERROR(CheckOptions(options));
   DEED_ASSIGN_OR_RETURN(std::unique_ptr<EventLoop> loop, EventLoop::Create());
   auto node = std::make_unique<EmbeddedNode>(std::move(loop));
-  DEED_RETURN_IF_ERROR(node->Start(options, plan, check_time));
+  DEED_RETURN_IF_ERROR(node->Start(options, plan, check_time, retention_check));
   return std::unique_ptr<Node>(std::move(node));
 }
 
@@ -88,8 +89,9 @@ Result<std::unique_ptr<Node>> OpenNodeForReads(const NodeOptions& options) {
   return PlanAndStartNode(options, StoreCheckTime::kBeforeFirstWrite);
 }
 
-Result<std::unique_ptr<Node>> OpenNodeWithPlan(NodeOptions options, const MemoryPlan& plan) {
-  return StartNode(std::move(options), plan, StoreCheckTime::kAtOpen);
+Result<std::unique_ptr<Node>> OpenNodeWithPlan(NodeOptions options, const MemoryPlan& plan,
+                                               const RetentionCheck& check) {
+  return StartNode(std::move(options), plan, StoreCheckTime::kAtOpen, check);
 }
 
 ServerHost GetServerHost(Node& node) { return dynamic_cast<EmbeddedNode&>(node).GetServerHost(); }
@@ -112,13 +114,15 @@ EmbeddedNode::~EmbeddedNode() {
 }
 
 Status EmbeddedNode::Start(const NodeOptions& options, const MemoryPlan& plan,
-                           StoreCheckTime check_time) {
+                           StoreCheckTime check_time, const RetentionCheck& retention_check) {
   const TimePoint deadline = GetDeadlineAfter(options.open_timeout);
-  return loop_->RunBlocking([&] { return OpenComponents(options, plan, check_time, deadline); });
+  return loop_->RunBlocking(
+      [&] { return OpenComponents(options, plan, check_time, retention_check, deadline); });
 }
 
 Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, MemoryPlan plan,
-                                          StoreCheckTime check_time, TimePoint deadline) {
+                                          StoreCheckTime check_time, RetentionCheck retention_check,
+                                          TimePoint deadline) {
   is_node_thread = true;
   options.collector.interval = std::max(options.collector.interval, kMinCollectorInterval);
   options.collector.erasure_period =
@@ -128,6 +132,10 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, MemoryPlan plan,
   LibraryComponents& node = *components_;
   DEED_CO_ASSIGN_OR_RETURN(OpenedPool opened,
                            co_await OpenPool(node.pool, options, deadline, check_time));
+  if (retention_check) {
+    DEED_CO_RETURN_IF_ERROR(
+        retention_check(std::chrono::milliseconds(opened.settings.receipt_retention_ms())));
+  }
   if (options.mode != NodeMode::kReadOnly) {
     DEED_CO_ASSIGN_OR_RETURN(const PeerAddresses addresses, SelectPeerAddresses(options));
     const TlsPeerOptions peer_options{.listen_address = addresses.listen,

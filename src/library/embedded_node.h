@@ -55,7 +55,8 @@ class EmbeddedNode final : public Node {
   static void operator delete(void* memory) { ::operator delete(memory); }
 
   // Called once, before any other method.
-  Status Start(const NodeOptions& options, const MemoryPlan& plan, StoreCheckTime check_time);
+  Status Start(const NodeOptions& options, const MemoryPlan& plan, StoreCheckTime check_time,
+               const RetentionCheck& retention_check);
 
   OperationId CreateOperationId() override;
   std::unique_ptr<PartWriter> CreatePartWriter(std::chrono::milliseconds timeout) override;
@@ -119,7 +120,7 @@ class EmbeddedNode final : public Node {
   bool IsInherited() const { return calls_->handle()->IsInherited(); }
 
   Task<Status> OpenComponents(NodeOptions options, MemoryPlan plan, StoreCheckTime check_time,
-                              TimePoint deadline);
+                              RetentionCheck retention_check, TimePoint deadline);
   Task<> CloseComponents();
   // Returns nullopt unless the calling thread may read, and the cache has every range.
   std::optional<PartContents> CopyCachedParts(std::span<const PartRanges> parts);

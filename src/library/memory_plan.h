@@ -2,7 +2,9 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -45,8 +47,13 @@ struct MemoryPlan {
 Result<MemoryPlan> PlanMemory(const MemorySettings& settings,
                               std::optional<uint64_t> available_bytes);
 
-// Like Node::Open, but ignores the memory limits of `options`.
-Result<std::unique_ptr<Node>> OpenNodeWithPlan(NodeOptions options, const MemoryPlan& plan);
+// Gets the pool's receipt retention before the node upgrades or joins the pool. An error fails the
+// opening.
+using RetentionCheck = std::function<Status(std::chrono::milliseconds)>;
+
+// Like Node::Open, but ignores the memory limits of `options`. `check` may be null.
+Result<std::unique_ptr<Node>> OpenNodeWithPlan(NodeOptions options, const MemoryPlan& plan,
+                                               const RetentionCheck& check);
 
 // Like Node::Open, but a transient node checks the store only before its first write.
 Result<std::unique_ptr<Node>> OpenNodeForReads(const NodeOptions& options);

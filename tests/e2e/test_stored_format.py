@@ -118,6 +118,18 @@ def check_and_erase_retained_parts(node, expected, environment):
     run_deed("gc", "erase", "--end-undo", "--end-views", "--retention", "0", env=environment)
 
 
+def test_gateway_refuses_a_short_receipt_retention_before_the_upgrade(start_cluster, tmp_path):
+    extract_archive(ARCHIVES[0], tmp_path)
+    cluster = start_cluster(1, *CLUSTER_ARGUMENTS)
+    environment = upload_pool(cluster, tmp_path)
+    addresses = ("--listen", "127.0.0.1:0", "--s3-listen", "127.0.0.1:0")
+    result = run_deed("node", "--server-id", "new", *addresses, env=environment, exit_code=2)
+    assert b"--s3-allow-short-retention" in result.stderr
+    copy_objects(cluster, "s3://deed/sample/", tmp_path / "after")
+    before, after = (tmp_path / name / "pool" for name in ("objects", "after"))
+    assert after.read_bytes() == before.read_bytes()
+
+
 @pytest.mark.parametrize("archive_path", ARCHIVES, ids=lambda path: path.name)
 def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, tmp_path):
     expected = extract_archive(archive_path, tmp_path)
