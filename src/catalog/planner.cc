@@ -274,9 +274,16 @@ class Planner {
                  ? CheckNotDeleted(name, drafts_.at(name))
                  : std::nullopt;
     }
-    MaybeRefusal refusal =
-        CheckPresent(source, mutation, mutation.source_namespace(), mutation.source_name());
     const pb::Mutation::Type type = mutation.type();
+    MaybeRefusal refusal;
+    if (source == nullptr && type == pb::Mutation::REQUIRE &&
+        operation_.requires_undeleted_sources()) {
+      refusal =
+          CheckNotDeleted(mutation.source_namespace(), drafts_.at(mutation.source_namespace()));
+    }
+    if (!refusal) {
+      refusal = CheckPresent(source, mutation, mutation.source_namespace(), mutation.source_name());
+    }
     if (!refusal && type != pb::Mutation::REQUIRE) {
       refusal = SpendOnSource(*source);
     }

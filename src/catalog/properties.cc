@@ -8,6 +8,10 @@
 namespace deed {
 namespace {
 
+// Receipts store it, so a change needs one of DescribesDeletedNamespace too.
+constexpr std::string_view kDeletedNamespaceText =
+    "is deleted; setting its properties creates it again";
+
 bool HasProperties(const pb::Properties& stored) {
   return stored.has_version() && !stored.is_deleted();
 }
@@ -108,8 +112,11 @@ std::string FormatPropertiesVersion(const pb::Properties& stored) {
 std::string DescribeAbsentProperties(const std::string& namespace_name,
                                      const pb::Properties& stored) {
   return fmt::format("namespace {} {}", QuoteText(namespace_name),
-                     stored.is_deleted() ? "is deleted; setting its properties creates it again"
-                                         : "has no properties");
+                     stored.is_deleted() ? kDeletedNamespaceText : "has no properties");
+}
+
+bool DescribesDeletedNamespace(std::string_view message) {
+  return message.ends_with(kDeletedNamespaceText);  // The names in other messages are quoted.
 }
 
 pb::Properties SummarizeProperties(const pb::Properties& stored) {

@@ -20,6 +20,9 @@ std::optional<VersionedProperties> DecodeProperties(const pb::Properties& stored
 // Returns no bytes if the namespace has never had properties. A deletion has a version.
 std::string FormatPropertiesVersion(const pb::Properties& stored);
 
+// Returns true for the message of a refusal that a deleted or renamed namespace has caused.
+bool DescribesDeletedNamespace(std::string_view message);
+
 // Returns the message for a `stored` that DecodeProperties rejects.
 std::string DescribeAbsentProperties(const std::string& namespace_name,
                                      const pb::Properties& stored);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/properties.h"
 #include "deed/limits.h"
 #include "gateway/invocation.h"
 #include "gateway/pool_backend.h"
@@ -44,6 +45,21 @@ Task<Status> AbortUploadOfDeletedBucket(const PoolClient& client, const std::str
   }
   const PoolClient plain_client = client.WithoutInvocation();
   co_return (co_await plain_client.Commit(names.BuildAbort())).status();
+}
+
+// Returns `upload_id` once the upload has its record.
+Task<Result<std::string>> CommitUploadRecord(const PoolClient& client, const S3Request& request,
+                                             const HttpHeaders& metadata, std::string upload_id) {
+  DEED_CO_ASSIGN_OR_RETURN(const UploadNames names,
+                           UploadNames::Create(request.bucket, request.key, upload_id));
+  DEED_CO_ASSIGN_OR_RETURN(Upload no_files, client.CreateEmptyUpload());
+  const Put record{.namespace_name = names.namespace_name,
+                   .name = names.record_name,
+                   .upload = std::move(no_files),
+                   .attributes = EncodeMetadata(metadata)};
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await client.Commit({record}));
+  DEED_CO_RETURN_IF_ERROR(CheckCommitted(outcome));
+  co_return upload_id;
 }
 
 // The result is empty for an upload that has ended.
@@ -129,21 +145,27 @@ Task<Result<std::string>> PoolBackend::CreateUpload(const S3Request& request,
       has_unique_id ? GetClient(request) : GetClient(request).WithoutInvocation();
   DEED_CO_ASSIGN_OR_RETURN(const pb::Properties bucket,
                            co_await client.ReadProperties(request.bucket));
-  if (bucket.is_deleted()) {
-    co_return MakeNoSuchBucketError(request.bucket);
+  const std::optional<Invocation> invocation =
+      has_unique_id ? Invocation::Find(request) : std::nullopt;
+  Result<std::string> upload_id = MakeNoSuchBucketError(request.bucket);
+  if (!bucket.is_deleted()) {
+    upload_id = co_await CommitUploadRecord(client, request, metadata,
+                                            CreateUploadId(request, invocation, bucket));
   }
-  const std::string upload_id =
-      CreateUploadId(request, has_unique_id ? Invocation::Find(request) : std::nullopt, bucket);
-  DEED_CO_ASSIGN_OR_RETURN(const UploadNames names,
-                           UploadNames::Create(request.bucket, request.key, upload_id));
-  DEED_CO_ASSIGN_OR_RETURN(Upload no_files, client.CreateEmptyUpload());
-  const Put record{.namespace_name = names.namespace_name,
-                   .name = names.record_name,
-                   .upload = std::move(no_files),
-                   .attributes = EncodeMetadata(metadata)};
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await client.Commit({record}));
-  DEED_CO_RETURN_IF_ERROR(CheckCommitted(outcome));
-  co_return upload_id;
+  if (upload_id.ok() || !invocation || !invocation->MayBeRetry() ||
+      (!bucket.is_deleted() &&
+       DescribeS3Error(upload_id.status()).error != S3ErrorCode::kInvalidRequest)) {
+    co_return upload_id;
+  }
+  // An earlier try may have started the upload in a former bucket of this name, under another id.
+  DEED_CO_ASSIGN_OR_RETURN(const auto outcome,
+                           co_await client.AbortEarlierTries(GetUploadNamespace(request.bucket)));
+  if (!outcome || outcome->parts.empty()) {
+    co_return upload_id;
+  }
+  // This commit only compares the request with the receipt.
+  co_return co_await CommitUploadRecord(
+      client, request, metadata, DescribeRecord({.name = outcome->parts.front().name}).upload_id);
 }
 
 Task<Result<S3ObjectInfo>> PoolBackend::UploadPart(const S3Request& request, std::string upload_id,
@@ -284,7 +306,8 @@ Task<Result<S3ObjectInfo>> PoolBackend::CompleteUpload(const S3Request& request,
         ? DescribeWrite(request, *earlier_outcome)
         : MakeNoSuchUploadError();
   }
-  if (outcome.mutation_index == concatenate_index && outcome.reason != Reason::kAlreadyExists) {
+  if (outcome.mutation_index == concatenate_index && outcome.reason != Reason::kAlreadyExists &&
+      !DescribesDeletedNamespace(outcome.message)) {
     co_return MakeS3Error(S3ErrorCode::kInvalidPart, outcome.message);
   }
   if (outcome.kind == OutcomeKind::kRefused && content_marker) {

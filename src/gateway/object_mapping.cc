@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/properties.h"
 #include "deed/limits.h"
 #include "gateway/invocation.h"
 #include "gateway/stored_checksums.h"
@@ -120,7 +121,9 @@ Status CheckCommitted(const Outcome& outcome) {
     case Reason::kVersionMismatch:
       return MakeS3Error(S3ErrorCode::kPreconditionFailed, outcome.message);
     case Reason::kNotFound:
-      return MakeS3Error(S3ErrorCode::kNoSuchKey, outcome.message);
+      return MakeS3Error(DescribesDeletedNamespace(outcome.message) ? S3ErrorCode::kNoSuchBucket
+                                                                    : S3ErrorCode::kNoSuchKey,
+                         outcome.message);
     default:
       return MakeS3Error(S3ErrorCode::kInvalidRequest, outcome.message);
   }

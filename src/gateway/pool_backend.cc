@@ -43,6 +43,31 @@ Task<Status> RecreateBucket(const PoolClient& client, const std::string& bucket,
       : Status(StatusCode::kUnavailable, outcome.message);
 }
 
+// Returns the result of `read`. One that `is_empty` counts only if the bucket existed at its time.
+template <typename Read, typename IsEmpty>
+std::invoke_result_t<Read> ReadExistingBucket(const PoolClient& client, const std::string& bucket,
+                                              TimePoint deadline, Read read, IsEmpty is_empty) {
+  // Each deletion since this count was read has either lasted, or raised the count.
+  uint32_t recreation_count = 0;
+  do {
+    auto result = co_await read();
+    if (!is_empty(result)) {
+      co_return result;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
+                             co_await client.ReadProperties(bucket));
+    if (properties.is_deleted()) {
+      co_return MakeNoSuchBucketError(bucket);
+    }
+    if (std::exchange(recreation_count, properties.recreation_count()) ==
+        properties.recreation_count()) {
+      co_return result;
+    }
+  } while (client.GetRuntime().GetTime() < deadline);
+  co_return MakeError(StatusCode::kUnavailable, "bucket {} keeps being deleted and created",
+                      QuoteText(bucket));
+}
+
 }  // namespace
 
 std::optional<std::string> PoolBackend::FindSecretKey(std::string_view access_key_id) {
@@ -247,7 +272,14 @@ Task<Result<S3Object>> PoolBackend::GetObject(const S3Request& request,
     stream->ReadAhead();
   }
   const TimePoint start_time = service_.runtime().GetTime();
-  Result<SharedPart> resolved = co_await GetClient(request).Resolve(request.bucket, request.key);
+  const PoolClient client = GetClient(request);
+  // The response to a HEAD has no error code, so it need not tell what is absent.
+  const auto is_absent = [&](const Result<SharedPart>& result) {
+    return result.code() == StatusCode::kNotFound && request.exchange.GetRequest().method != "HEAD";
+  };
+  Result<SharedPart> resolved = co_await ReadExistingBucket(
+      client, request.bucket, service_.GetDeadline(options_.timeout),
+      [&] { return client.Resolve(request.bucket, request.key); }, is_absent);
   const Duration resolve_latency = service_.runtime().GetTime() - start_time;
   monitor_.metrics().RecordResolve(resolve_latency);
   request.exchange.trace().AddStage("resolve.total", resolve_latency);
@@ -263,7 +295,7 @@ Task<Result<S3Object>> PoolBackend::GetObject(const S3Request& request,
                   .length = interval.end - interval.begin};
   DEED_CO_ASSIGN_OR_RETURN(
       const BucketTransfer transfer,
-      co_await transfers_.FindTransfer(GetClient(request), request.bucket, {&part->info, 1}));
+      co_await transfers_.FindTransfer(client, request.bucket, {&part->info, 1}));
   object.info.modified_time_ms = transfer.GetModifiedTimeMs(part->info);
   object.info.metadata = DecodeMetadata(part->attributes);
   if (IsRcloneRequest(request.exchange.GetRequest().headers)) {
@@ -324,28 +356,14 @@ Task<Result<std::vector<DeleteFailure>>> PoolBackend::DeleteObjects(const S3Requ
 Task<Result<PartPage>> PoolBackend::ListExistingBucket(const S3Request& request,
                                                        ListOptions options) {
   const PoolClient client = GetClient(request);
-  // Each deletion since this count was read has either lasted, or raised the count.
-  uint32_t recreation_count = 0;
-  for (const TimePoint deadline = service_.GetDeadline(options_.timeout);
-       service_.runtime().GetTime() < deadline;) {
-    DEED_CO_ASSIGN_OR_RETURN(
-        PartPage page,
-        co_await ListBucketPage(client, request.bucket, options, service_.GetCollectorRetention()));
-    if (!page.parts.empty() || !page.common_prefixes.empty()) {
-      co_return page;
-    }
-    DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
-                             co_await client.ReadProperties(request.bucket));
-    if (properties.is_deleted()) {
-      co_return MakeNoSuchBucketError(request.bucket);
-    }
-    if (std::exchange(recreation_count, properties.recreation_count()) ==
-        properties.recreation_count()) {
-      co_return page;
-    }
-  }
-  co_return MakeError(StatusCode::kUnavailable, "bucket {} keeps being deleted and created",
-                      QuoteText(request.bucket));
+  const auto list_page = [&] {
+    return ListBucketPage(client, request.bucket, options, service_.GetCollectorRetention());
+  };
+  const auto is_empty = [](const Result<PartPage>& page) {
+    return page.ok() && page->parts.empty() && page->common_prefixes.empty();
+  };
+  co_return co_await ReadExistingBucket(
+      client, request.bucket, service_.GetDeadline(options_.timeout), list_page, is_empty);
 }
 
 Task<Result<S3ListPage>> PoolBackend::ListObjects(const S3Request& request, S3ListQuery query) {

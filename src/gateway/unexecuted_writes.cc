@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/properties.h"
 #include "gateway/object_mapping.h"
 
 namespace deed {
@@ -80,6 +81,18 @@ Task<Result<Outcome>> ConfirmCopy(const PoolClient& client, const Clone& clone) 
       {source->info.manifest_id, clone.attributes.value_or(source->attributes)});
 }
 
+// Returns the refusal of a write if `bucket` is deleted or renamed.
+Task<Result<std::optional<Outcome>>> FindDeletionRefusal(const PoolClient& client,
+                                                         std::string bucket) {
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties, co_await client.ReadProperties(bucket));
+  if (!properties.is_deleted()) {
+    co_return std::optional<Outcome>();
+  }
+  co_return std::optional(Outcome{.kind = OutcomeKind::kRefused,
+                                  .reason = Reason::kNotFound,
+                                  .message = DescribeAbsentProperties(bucket, properties)});
+}
+
 // Every name is absent in a deleted or renamed bucket, so the bucket must outlast the resolve.
 Task<Result<Outcome>> ConfirmRemoval(const PoolClient& client,
                                      const std::vector<Mutation>& removes) {
@@ -99,16 +112,21 @@ Task<Result<Outcome>> ConfirmRemoval(const PoolClient& client,
 Task<Result<std::optional<Outcome>>> FindFailedCondition(const PoolClient& client,
                                                          const std::vector<Mutation>& mutations) {
   if (const auto* remove = std::get_if<Remove>(&mutations.front())) {
-    DEED_CO_ASSIGN_OR_RETURN(const pb::Properties bucket,
-                             co_await client.ReadProperties(remove->namespace_name));
-    if (bucket.is_deleted()) {
-      co_return std::optional(Outcome{.kind = OutcomeKind::kRefused, .reason = Reason::kNotFound});
+    if (auto refusal = co_await FindDeletionRefusal(client, remove->namespace_name);
+        !refusal.ok() || *refusal) {
+      co_return refusal;
     }
   }
   for (const ObjectCondition& condition : ListConditions(mutations)) {
     DEED_CO_ASSIGN_OR_RETURN(const auto object,
                              co_await client.FindPart(condition.bucket, condition.key));
     if (const Reason reason = CheckCondition(condition, object); reason != Reason::kNone) {
+      if (reason == Reason::kNotFound) {
+        if (auto refusal = co_await FindDeletionRefusal(client, condition.bucket);
+            !refusal.ok() || *refusal) {
+          co_return refusal;
+        }
+      }
       co_return std::optional(
           Outcome{.kind = OutcomeKind::kRefused,
                   .reason = reason,

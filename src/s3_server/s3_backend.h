@@ -180,7 +180,7 @@ class S3Backend {
   // Runs after the authentication, before the body is read. An error rejects the request.
   virtual Task<Status> AdmitRequest(const S3Request& /*request*/) { co_return Status(); }
 
-  // Runs after a request has not found an object, an upload or a part. If it returns true, the
+  // Runs after a request has not found an upload or the source of a copy. If it returns true, the
   // answer is kNoSuchBucket instead.
   virtual Task<bool> IsBucketAbsent(const S3Request& /*request*/, std::string /*bucket*/) {
     co_return false;

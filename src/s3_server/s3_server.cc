@@ -87,12 +87,14 @@ Result<S3Call> ParseCall(S3Backend& backend, const S3ServerOptions& options,
 Task<Status> ReportAbsentBucket(const S3Call& call, Status status) {
   const S3ErrorCode error = DescribeS3Error(status).error;
   // The response to a HEAD has no error code.
-  if ((error != S3ErrorCode::kNoSuchKey && error != S3ErrorCode::kNoSuchUpload &&
-       error != S3ErrorCode::kInvalidPart) ||
+  if ((error != S3ErrorCode::kNoSuchKey && error != S3ErrorCode::kNoSuchUpload) ||
       call.request.exchange.GetRequest().method == "HEAD") {
     co_return status;
   }
-  std::vector<std::string> buckets = {call.request.bucket};
+  std::vector<std::string> buckets;
+  if (error == S3ErrorCode::kNoSuchUpload) {  // For a key, the backend has checked it.
+    buckets.push_back(call.request.bucket);
+  }
   if (call.FindHeader("x-amz-copy-source")) {
     if (const Result<S3CopySource> source = call.ParseCopySource(); source.ok()) {
       buckets.push_back(source->bucket);

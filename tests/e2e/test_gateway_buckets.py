@@ -84,6 +84,61 @@ def test_retries_of_committed_writes_keep_their_answers_after_a_deletion(cluster
     assert [write(tries[1]).status for tries, write in writes] == [200, 204, 200]
 
 
+@pytest.mark.parametrize("is_created_again", [False, True])
+def test_retried_start_of_an_upload_keeps_its_id_after_a_deletion(
+    cluster, bucket, is_created_again
+):
+    first_try, second_try = create_tries()
+    first = bucket.request("POST", "large", headers=first_try, uploads="").expect(200)
+    delete_namespace(cluster, bucket.bucket)
+    if is_created_again:
+        bucket.request("PUT").expect(200)
+    assert bucket.request("POST", "large", headers=second_try, uploads="").body == first.body
+    other_request = second_try | {"x-amz-meta-a": "b"}
+    response = bucket.request("POST", "large", headers=other_request, uploads="")
+    assert get_error(response) == "400 InvalidRequest"
+
+
+@pytest.mark.parametrize("has_condition", [False, True])
+def test_refused_put_keeps_its_error_after_a_recreation(cluster, bucket, has_condition):
+    etag = bucket.put("key")
+    condition = {"If-Match": etag} if has_condition else {}
+    first_try, second_try = (headers | condition for headers in create_tries())
+    delete_namespace(cluster, bucket.bucket)
+    assert get_error(bucket.request("PUT", "key", b"new", first_try)) == "404 NoSuchBucket"
+    bucket.request("PUT").expect(200)
+    assert get_error(bucket.request("PUT", "key", b"new", second_try)) == "404 NoSuchBucket"
+
+
+def test_refused_put_keeps_its_error_after_a_deletion(cluster, bucket):
+    condition = {"If-Match": bucket.put("other")}
+    first_try, second_try = (headers | condition for headers in create_tries())
+    assert get_error(bucket.request("PUT", "key", b"new", first_try)) == "404 NoSuchKey"
+    delete_namespace(cluster, bucket.bucket)
+    assert get_error(bucket.request("PUT", "key", b"new", second_try)) == "404 NoSuchKey"
+
+
+def test_key_of_a_bucket_that_is_renamed_back_is_never_absent(cluster, bucket):
+    bucket.put("key")
+    names = [bucket.bucket, bucket.bucket + "-new"]
+
+    def rename_bucket():
+        for _ in range(50):
+            transfer_namespace(cluster, "rename_namespace", *names)
+            names.reverse()
+
+    def read_key(renames):
+        responses = []
+        while not renames.done():
+            responses.append(bucket.request("GET", "key"))
+        return {get_error(response) for response in responses if response.status != 200}
+
+    with ThreadPoolExecutor(5) as executor:
+        renames = executor.submit(rename_bucket)
+        assert set().union(*executor.map(read_key, [renames] * 4)) <= {"404 NoSuchBucket"}
+        renames.result()
+
+
 def test_create_bucket_does_not_take_the_name_of_a_renamed_table(cluster, bucket):
     bucket.put("key", b"1")
     transfer_namespace(cluster, "rename_namespace", bucket.bucket, bucket.bucket + "-new")
