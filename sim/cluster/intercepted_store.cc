@@ -10,6 +10,14 @@
 #include "runtime/condition.h"
 
 namespace deed::sim {
+namespace {
+
+Task<Result<VersionToken>> RejectWrite(Runtime& runtime, Status error) {
+  co_await Sleep(runtime, 10ms);
+  co_return error;
+}
+
+}  // namespace
 
 template <typename T>
 Task<Result<T>> InterceptedStore::Intercept(RequestInfo info, Task<Result<T>> request,
@@ -72,7 +80,10 @@ Task<Result<VersionToken>> InterceptedStore::Put(PutRequest request, TimePoint d
                    .key = request.key,
                    .traffic_class = request.traffic_class,
                    .body_bytes = request.body.size()};
-  return Intercept(std::move(info), store_.Put(std::move(request), deadline), deadline);
+  return Intercept(std::move(info),
+                   write_error_.ok() ? store_.Put(std::move(request), deadline)
+                                     : RejectWrite(runtime_, write_error_),
+                   deadline);
 }
 
 Task<Result<GetReply>> InterceptedStore::Get(GetRequest request, TimePoint deadline) {

@@ -50,6 +50,9 @@ class InterceptedStore final : public ObjectStore {
 
   void SetInterceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
 
+  // Makes each later PUT fail with `error`, unless that is OK, and store nothing.
+  void SetWriteError(Status error) { write_error_ = std::move(error); }
+
   // Adds `error` to the time that the store's replies state.
   void SetClockError(Duration error) { clock_error_ = error; }
 
@@ -92,6 +95,7 @@ class InterceptedStore final : public ObjectStore {
   Semaphore log_connections_;
   size_t in_flight_count_ = 0;
   Interceptor interceptor_;
+  Status write_error_;
   Duration clock_error_{};
 };
 

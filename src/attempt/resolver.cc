@@ -19,6 +19,9 @@ namespace {
 
 // A proxy with a size limit may be one of several, or may be reconfigured.
 constexpr int kMaxBodyRejectionCount = 3;
+// The backoff spreads these tries over about 6 s. That outlasts a rotation of credentials, and the
+// takeover from a leader whose writes alone are rejected.
+constexpr int kMaxUnreportedRejectionCount = 6;
 constexpr int kMaxOverdueDoublingCount = 6;
 
 class Resolution {
@@ -379,11 +382,13 @@ Task<Status> EnsureObject(PoolAccess& pool, std::string key, ObjectBody body, Ti
 
 Task<AttemptOutcome> ResolveAttemptToEnd(PoolAccess& pool, Attempt attempt,
                                          std::optional<Priority> priority,
-                                         std::optional<Permit> permit) {
+                                         std::optional<Permit> permit, RejectionObserver observer) {
   RequestContext context(kNoDeadline, priority, std::move(permit));
   Backoff backoff(pool.runtime, 100ms, 5s);
   int body_rejection_count = 0;
+  int rejection_count = 0;
   while (true) {
+    const TimePoint start_time = pool.runtime.GetTime();
     AttemptOutcome outcome = co_await ResolveAttempt(pool, attempt, context.CreateChild());
     const auto* unresolved = std::get_if<Unresolved>(&outcome);
     if (unresolved == nullptr || !pool.guard->status().ok()) {
@@ -393,6 +398,10 @@ Task<AttemptOutcome> ResolveAttemptToEnd(PoolAccess& pool, Attempt attempt,
     if (GetStoreErrorKind(unresolved->cause) == StoreErrorKind::kBodyTooLarge &&
         ++body_rejection_count == kMaxBodyRejectionCount) {
       co_return outcome;
+    }
+    if (!IsTransient(unresolved->cause.code()) &&
+        ++rejection_count > kMaxUnreportedRejectionCount && observer) {
+      observer(unresolved->cause, start_time);
     }
     co_await backoff.Wait();
   }

@@ -1,6 +1,7 @@
 // The only code that sends writes to the store.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -23,12 +24,17 @@ Task<AttemptOutcome> CreateObject(PoolAccess& pool, std::string key, ObjectBody 
 // The same for an object whose author does not matter. Returns OK once `key` exists.
 Task<Status> EnsureObject(PoolAccess& pool, std::string key, ObjectBody body, TimePoint deadline);
 
+// Gets the permanent error of a try, and the time at which that try began.
+using RejectionObserver = std::function<void(const Status& error, TimePoint start_time)>;
+
 // Resolves `attempt` however long that takes. For the writer of a log, which cannot continue before
 // it knows. Returns Unresolved only once the process is stopped (S27), or if the store keeps
 // rejecting the body as StoreErrorKind::kBodyTooLarge. Neither proves that no copy is stored (S2).
+// Once permanent errors have lasted for several seconds, `observer` gets each further one.
 Task<AttemptOutcome> ResolveAttemptToEnd(PoolAccess& pool, Attempt attempt,
                                          std::optional<Priority> priority = std::nullopt,
-                                         std::optional<Permit> permit = std::nullopt);
+                                         std::optional<Permit> permit = std::nullopt,
+                                         RejectionObserver observer = nullptr);
 
 // Transmits `attempt` once and returns the store's reply, which proves no conflict. For ProbeStore.
 Task<Result<VersionToken>> TransmitAttempt(PoolAccess& pool, const Attempt& attempt,

@@ -10,6 +10,7 @@
 #include "format/peer.pb.h"
 #include "leader/erasure_progress.h"
 #include "leader/leader_tuning.h"
+#include "leader/operation_size_limit.h"
 #include "leader/shard_leader.h"
 #include "log/checkpoint.h"
 #include "log/head_monitor.h"
@@ -145,6 +146,7 @@ class LogSession {
   const LeaderTuning& tuning() const { return tuning_; }
   LogId log() const { return writer_.log(); }
   LogWriter& writer() { return writer_; }
+  OperationSizeLimit& size_limit() { return size_limit_; }
   PoolAccess& pool() { return pool_; }
   RetentionClock& retention() { return retention_; }
   ErasureProgress& erasure() { return erasure_; }
@@ -205,6 +207,7 @@ class LogSession {
   std::set<TermKey> deferred_terms_;
   Condition released_;
   LogWriter writer_;
+  OperationSizeLimit size_limit_{pool_, writer_.log(), tuning_.log.max_operation_bytes};
   HeadMonitor head_;
   TaskScope large_append_;
   TaskScope deferred_releases_;

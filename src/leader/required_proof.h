@@ -26,8 +26,7 @@ struct RequiredProof {
 
   // After an error, the reply must be discarded.
   Task<Status> Wait() const {
-    return resolution ? WaitWithResolution(*resolution)
-                      : session->writer().WaitUntilEffective(position, deadline);
+    return resolution ? WaitWithResolution(*resolution) : WaitForPosition();
   }
 
   // After a successful Wait, sets the attempt id that the reply lacks if its batch was still open.
@@ -45,8 +44,13 @@ struct RequiredProof {
   std::optional<Future<Status>> resolution = std::nullopt;
 
  private:
+  Task<Status> WaitForPosition() const {
+    return session->writer().WaitUntilEffective(position, deadline,
+                                                LogWriter::RejectionPolicy::kReturnError);
+  }
+
   Task<Status> WaitWithResolution(Future<Status> result) const {
-    DEED_CO_RETURN_IF_ERROR(co_await session->writer().WaitUntilEffective(position, deadline));
+    DEED_CO_RETURN_IF_ERROR(co_await WaitForPosition());
     if (!co_await result.Wait(deadline)) {
       co_return MakeError(StatusCode::kUnavailable,
                           "timeout while the shards of the transaction apply it");

@@ -122,7 +122,8 @@ uint64_t LogWriter::GetAppendedPosition() const {
   return open_batch_.segment.slot().sequence() + (IsOpenBatchEmpty() ? 0 : 1);
 }
 
-Task<Status> LogWriter::WaitUntilEffective(uint64_t position, TimePoint deadline) {
+Task<Status> LogWriter::WaitUntilEffective(uint64_t position, TimePoint deadline,
+                                           RejectionPolicy policy) {
   std::optional<StageTimer<"log.commit_wait">> timer;
   if (effective_position() < position) {
     timer.emplace(pool_.runtime);
@@ -130,11 +131,16 @@ Task<Status> LogWriter::WaitUntilEffective(uint64_t position, TimePoint deadline
   if (position > open_batch_.segment.slot().sequence() && !std::exchange(is_flush_needed_, true)) {
     flusher_wakeup_.NotifyAll();
   }
-  bool defers_timer =
-      deadline > pool_.runtime.GetTime() + kMaxTimerDelay && deadline != kNoDeadline;
+  const TimePoint start_time = pool_.runtime.GetTime();
+  bool defers_timer = deadline > start_time + kMaxTimerDelay && deadline != kNoDeadline;
   while (effective_position() < position) {
     if (is_ended_) {
       co_return MakeError(StatusCode::kUnavailable, "log {} is sealed", log_.ToString());
+    }
+    // A try that began before this wait may have met a fault that has ended.
+    if (policy == RejectionPolicy::kReturnError && last_rejection_.start_time >= start_time &&
+        last_rejection_.sequence < position) {
+      co_return last_rejection_.error;
     }
     if (std::exchange(defers_timer, false)) {
       has_deferred_timer_ = true;
@@ -386,6 +392,13 @@ void LogWriter::RecordProof(uint64_t sequence) {
   Advance();
 }
 
+void LogWriter::RecordRejection(uint64_t sequence, const Status& error, TimePoint start_time) {
+  if (sequence >= slots_.durable_position() && !slots_.IsDurable(sequence)) {
+    last_rejection_ = {sequence, error, start_time};
+    NotifyWaiters(std::numeric_limits<uint64_t>::max());
+  }
+}
+
 void LogWriter::NotifyWaiters(uint64_t max_position) {
   while (!waiters_.empty() && waiters_.begin()->first <= max_position) {
     waiters_.begin()->second.with_timer.NotifyAll();
@@ -541,7 +554,8 @@ Task<> LogWriter::WriteBatch(uint64_t sequence, std::optional<Permit> permit) {
   };
   pool_.runtime.Count<"log.segments">();
   const AttemptOutcome outcome =
-      co_await ResolveAttemptToEnd(pool_, std::move(attempt), Priority::kLog, std::move(permit));
+      co_await ResolveAttemptToEnd(pool_, std::move(attempt), Priority::kLog, std::move(permit),
+                                   std::bind_front(&LogWriter::RecordRejection, this, sequence));
   if (std::holds_alternative<Committed>(outcome)) {
     RecordProof(sequence);
   } else {

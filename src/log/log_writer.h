@@ -39,6 +39,9 @@ class LogWriter {
   // The slot has no attempt id yet.
   using ChangeVisitor = absl::FunctionRef<void(const Change&, const pb::Slot&)>;
 
+  // What a wait does while the store keeps rejecting one of its segments with a permanent error.
+  enum class RejectionPolicy { kWait, kReturnError };
+
   LogWriter(PoolAccess& pool, LogId log, const LogOptions& options);
   ~LogWriter();
 
@@ -60,7 +63,8 @@ class LogWriter {
 
   // Returns once the records below `position` are in effect (S5). An error decides nothing about
   // them (S9).
-  Task<Status> WaitUntilEffective(uint64_t position, TimePoint deadline);
+  Task<Status> WaitUntilEffective(uint64_t position, TimePoint deadline,
+                                  RejectionPolicy policy = RejectionPolicy::kWait);
 
   // Makes WaitUntilEffective return no sooner than `time` for `position` and above. Neither may be
   // less than in an earlier call.
@@ -142,6 +146,12 @@ class LogWriter {
     bool has_change = false;
   };
 
+  struct Rejection {
+    uint64_t sequence = 0;
+    Status error;
+    TimePoint start_time = TimePoint::min();  // Of the rejected try.
+  };
+
   struct PositionWaiters {
     Condition with_timer;
     Condition without_timer;
@@ -155,6 +165,7 @@ class LogWriter {
   ClosedBatch& GetClosedBatch(uint64_t sequence);
   const ClosedBatch& GetClosedBatch(uint64_t sequence) const;
   void RecordProof(uint64_t sequence);
+  void RecordRejection(uint64_t sequence, const Status& error, TimePoint start_time);
   void NotifyWaiters(uint64_t max_position);
   bool IsOpenBatchEmpty() const;
   bool IsPipelineFull() const;
@@ -195,6 +206,7 @@ class LogWriter {
   size_t untaken_metadata_bytes_ = 0;
   size_t last_metadata_bytes_ = 0;
   bool is_ended_ = false;
+  Rejection last_rejection_;
 
   Condition flusher_wakeup_;
   Condition round_needed_;

@@ -50,6 +50,19 @@ class StoreLimitTest : public ::testing::Test {
     return contents;
   }
 
+  // Commits a transaction without a payload that has about `size_bytes` of attributes.
+  static Outcome CommitAttributes(sim::SimNode& node, size_t size_bytes) {
+    const Upload upload = *node.Run(node.StageFiles({}));
+    Transaction transaction;
+    for (size_t index = 0; index < size_bytes / 1000; ++index) {
+      transaction.mutations.emplace_back(Put{.namespace_name = "shared",
+                                             .name = fmt::format("{}_{}", size_bytes, index),
+                                             .upload = upload,
+                                             .attributes = {{"a", std::string(1000, 'x')}}});
+    }
+    return Commit(node, std::move(transaction));
+  }
+
   sim::Cluster cluster{{.latency = kS3Latency}};
   sim::SimNode& leader = cluster.StartNode("leader");
   sim::SimNode& peer = cluster.StartNode("peer");
@@ -73,6 +86,58 @@ TEST_F(StoreLimitTest, PartsOfAnOversizedBatchAreCommitted) {
   cluster.server().SetDefects({.max_body_bytes = 500'000});
   ExpectCommitted(leader, CreateContents(12, 400'000));
   EXPECT_GT(cluster.GetCounters()["log.seals_created"], 0);
+}
+
+TEST_F(StoreLimitTest, LargeOperationCommitsOnceTheLimitIsRaised) {
+  cluster.server().SetDefects({.max_body_bytes = 500'000});
+  for (sim::SimNode* node : {&leader, &peer}) {  // Either may lead afterwards.
+    const std::string name = node->address();
+    EXPECT_THAT(Publish(*node, name, "large", std::string(600'000, 'x')),
+                IsRefused(Reason::kUploadLost));
+  }
+  const uint64_t seal_count = cluster.GetCounters()["log.seals_created"];
+  EXPECT_EQ(CommitAttributes(peer, 700'000).reason, Reason::kStoreError);
+
+  cluster.server().SetDefects({.max_body_bytes = 2'000'000});
+  EXPECT_THAT(CommitAttributes(peer, 700'000), IsCommitted());
+  EXPECT_EQ(CommitAttributes(leader, 3'000'000).reason, Reason::kStoreError);
+  cluster.server().SetDefects({});
+  EXPECT_THAT(CommitAttributes(leader, 3'000'000), IsCommitted());
+  EXPECT_EQ(cluster.GetCounters()["log.seals_created"], seal_count);
+}
+
+TEST_F(StoreLimitTest, LastingRejectionOfAllWritesEndsAPublishBeforeItsTimeout) {
+  for (sim::SimNode* node : {&leader, &peer}) {
+    node->store().SetWriteError({StatusCode::kMisconfigured, "400 InvalidArgument"});
+  }
+  for (sim::SimNode* node : {&leader, &leader, &peer}) {
+    const TimePoint start_time = cluster.runtime().GetTime();
+    const Outcome outcome =
+        Commit(*node, {.mutations = {CreatePut(*node, "shared", "part")}, .timeout = 60s});
+    EXPECT_EQ(outcome.kind, OutcomeKind::kUnresolved);
+    EXPECT_EQ(outcome.reason, Reason::kStoreError);
+    EXPECT_THAT(outcome.message, HasSubstr("400 InvalidArgument"));
+    EXPECT_LT(cluster.runtime().GetTime() - start_time, 12s);
+  }
+  for (sim::SimNode* node : {&leader, &peer}) {
+    node->store().SetWriteError({});
+  }
+  EXPECT_THAT(Publish(leader, "shared", "last"), IsCommitted());
+}
+
+TEST_F(StoreLimitTest, PublishOutlastsAShortRejectionOfWrites) {
+  leader.store().SetWriteError({StatusCode::kPermissionDenied, "403 AccessDenied"});
+  const auto end_fault = [this]() -> Task<> {
+    co_await Sleep(leader.runtime(), 2s);
+    leader.store().SetWriteError({});
+  };
+  leader.tasks().Spawn(end_fault());
+  EXPECT_THAT(Publish(leader, "shared", "part"), IsCommitted());
+}
+
+TEST_F(StoreLimitTest, ForwardedPublishCommitsIfOnlyTheLeadersWritesAreRejected) {
+  leader.store().SetWriteError({StatusCode::kMisconfigured, "400 InvalidArgument"});
+  EXPECT_THAT(Publish(peer, "shared", "part"), IsCommitted());
 }
 
 TEST_F(StoreLimitTest, OutcomeNamesTheErrorOfTheSegmentsWrite) {

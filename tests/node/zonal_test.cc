@@ -219,6 +219,29 @@ TEST_F(ZonalTest, LeaderShrinksItsSegmentsIfTheBucketsRejectTheirSize) {
   EXPECT_EQ(Fetch(node, "a"), content);
 }
 
+TEST_F(ZonalTest, LargeOperationCommitsOnceAQuorumAcceptsItsSize) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    GetBucket(index).SetDefects({.max_body_bytes = 100'000});
+  }
+  ASSERT_THAT(Publish(node, "table", "a", std::string(200'000, 'x')), IsCommitted());
+  const Upload upload = *node.Run(node.StageFiles({}));
+  Transaction transaction;
+  for (int index = 0; index < 200; ++index) {
+    transaction.mutations.emplace_back(Put{.namespace_name = "table",
+                                           .name = std::to_string(index),
+                                           .upload = upload,
+                                           .attributes = {{"a", std::string(1000, 'x')}}});
+  }
+  const LogId log = GetLog(node);
+  ASSERT_GT(GetZonalSetNumber(log), 0);
+  GetBucket(0).SetDefects({});
+  EXPECT_EQ(Commit(node, transaction).reason, Reason::kStoreError);
+  GetBucket(1).SetDefects({});
+  EXPECT_THAT(Commit(node, transaction), IsCommitted());
+  EXPECT_EQ(GetLog(node), log);
+}
+
 // Only the writer has the option.
 TEST_F(ZonalTest, LeaderUsesTheStandardBucketWhileTwoBucketsAreDown) {
   sim::SimNode& first = StartNodeWithFallback("first");

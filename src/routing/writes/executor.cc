@@ -173,7 +173,19 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
   }
   if (message.has_execute()) {
     shard->load().RecordReport(message, runtime_.GetRawTime());
-    co_return co_await Execute(session, request, deadline, proof);
+    pb::Reply reply = co_await Execute(session, request, deadline, proof);
+    // Without a payload to pack, the caller would give up, though the store may accept more now.
+    if (reply.code() == pb::Reply::NEEDS_PACK && request.payload.empty()) {
+      const Result<bool> is_raised =
+          co_await session->size_limit().TryRaise(message.execute().ByteSizeLong(), deadline);
+      if (!is_raised.ok()) {
+        co_return MakeErrorReply(is_raised.status());
+      }
+      if (*is_raised) {
+        reply = co_await Execute(session, request, deadline, proof);
+      }
+    }
+    co_return reply;
   }
   if (message.has_find_operation_id()) {
     co_return co_await outcomes_.QueryLeader(session, message, deadline);
@@ -312,7 +324,7 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
     receipt = session.AppendOperation(preparation.transaction->Decide());
   } else if (operation.has_pin() && operation.pin() < session.min_epoch()) {
     return MakeStalePinReply(session.min_epoch());
-  } else if (const size_t max_bytes = session.tuning().log.max_operation_bytes;
+  } else if (const size_t max_bytes = session.size_limit().max_bytes();
              max_bytes != SIZE_MAX &&
              request.payload.size() + operation.ByteSizeLong() > max_bytes) {
     return MakeReply(pb::Reply::NEEDS_PACK);
