@@ -1,7 +1,7 @@
-"""After a store outage of 1 s, a node with a busy table commits nothing for 3 s more.
+"""After a store outage of 2 s, a node with a busy table commits nothing for over 2 s more.
 
 A proxy loses the requests that arrive during the outage, and never answers them. After each outage,
-a publish of 100 bytes to another table gets twice the outage's duration as its timeout. With
+a publish of 100 bytes to another table gets the outage's duration as its timeout. With
 --control, the busy table gets 2 publishes during an outage instead of 100.
 """
 
@@ -15,7 +15,7 @@ from _deployment import build_tar, generate_operation_id, report_findings, send_
 from _stress_helpers import IS_CONTROL, LatencyDeployment, StoreProxy, fail_setup, run_threads
 
 OUTAGE_COUNT = 5
-OUTAGE_DURATION_S = 1
+OUTAGE_DURATION_S = 2
 TIMEOUT_MS = 2000
 PUBLISH_COUNT = 2 if IS_CONTROL else 100
 has_outage = False
