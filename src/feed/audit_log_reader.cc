@@ -52,7 +52,7 @@ Result<std::vector<ChangeEntry>> DecodeLogEntries(const std::vector<pb::FeedEven
       entry.added.clear();
       entry.removed.clear();
     }
-    if (event.has_dropped_prefix()) {
+    if (event.has_dropped_prefix() && !IsUnlistedTransfer(event)) {
       entry.dropped_prefix = event.dropped_prefix();
     }
     entries.push_back(std::move(entry));

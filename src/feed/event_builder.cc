@@ -8,6 +8,9 @@
 namespace deed {
 namespace {
 
+// The `dropped_prefix` of an unlisted transfer. No visible name contains NUL.
+constexpr std::string_view kTransferPrefix{"\0", 1};
+
 void RemoveAttributes(pb::FeedEvent& event) {
   pb::FeedParts parts;
   event.set_is_omitted(!parts.ParseFromString(event.parts()) || event.is_omitted());
@@ -22,6 +25,14 @@ void RemoveAttributes(pb::FeedEvent& event) {
 
 bool IsEventIncomplete(const pb::FeedEvent& event, bool includes_attributes) {
   return event.is_omitted() || (includes_attributes && event.omits_attributes());
+}
+
+bool IsUnlistedTransfer(const pb::FeedEvent& event) {
+  return event.dropped_prefix() == kTransferPrefix;
+}
+
+void AppendAddedPart(const SerializedPart& summary, pb::FeedEvent& event) {
+  AppendBytes(pb::FeedParts::kAddedFieldNumber, summary.bytes(), *event.mutable_parts());
 }
 
 void AppendRemovedPart(const SerializedPart& part, pb::FeedEvent& event) {
@@ -52,16 +63,17 @@ void EventBuilder::AddChange(const Change& change, uint64_t log_id) {
   event.set_time_ms(header.time_ms());
   event.set_try_id(header.try_id());
   event.set_share_count(header.share_count());
-  event.set_is_omitted(header.transfers_runs());  // S152: the record lacks the stored parts.
-  if (!header.drop_list().drops().empty()) {
+  if (header.transfers_runs()) {  // S152: the record lacks the stored parts.
+    event.set_is_omitted(true);
+    event.set_dropped_prefix(std::string(kTransferPrefix));
+  } else if (!header.drop_list().drops().empty()) {
     event.set_dropped_prefix(header.drop_list().drops().rbegin()->prefix());
   }
   if (header.has_move_target()) {
     *event.mutable_move_target() = header.move_target();
   } else {
     for (const PartPointer& part : change.added) {
-      AppendBytes(pb::FeedParts::kAddedFieldNumber, SummarizePart(*part)->bytes(),
-                  *event.mutable_parts());
+      AppendAddedPart(*SummarizePart(*part), event);
     }
     for (const PartPointer& part : change.removed) {
       AppendRemovedPart(*part, event);

@@ -26,6 +26,12 @@ class EventBuilder {
   std::vector<pb::FeedEvent> events_;
 };
 
+// Returns true for the event of a transfer of runs (S152), until its parts are listed.
+bool IsUnlistedTransfer(const pb::FeedEvent& event);
+
+// Adds `summary`, a part without files and spans, to the added parts of `event`.
+void AppendAddedPart(const SerializedPart& summary, pb::FeedEvent& event);
+
 // Adds the name and the version of `part` to the removed parts of `event`.
 void AppendRemovedPart(const SerializedPart& part, pb::FeedEvent& event);
 

@@ -16,6 +16,9 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxSegmentsInFlight = 16;
+// Covers the exchange of two tables with 4 MiB of manifests each. The listing of a large table
+// would delay the feed, only to exceed `max_event_bytes`.
+constexpr size_t kMaxListedTransferBytes = size_t{8} << 20;
 
 std::vector<pb::FeedEvent> BuildSegmentEvents(const pb::Segment& segment, const ShardId& shard,
                                               size_t max_event_bytes) {
@@ -217,8 +220,10 @@ Task<Result<EventList>> HistoryReader::CompleteEvents(ShardId shard, pb::ShardPo
   EventList completed;
   for (pb::FeedEvent& event : events) {
     if (event.has_dropped_prefix()) {
-      const Status status = co_await ListDroppedParts(
-          shard, completed.empty() ? after : completed.back()->position(), event, deadline);
+      const pb::ShardPosition& before = completed.empty() ? after : completed.back()->position();
+      const Status status =
+          co_await (IsUnlistedTransfer(event) ? ListTransferredParts(shard, before, event, deadline)
+                                              : ListDroppedParts(shard, before, event, deadline));
       if (!status.ok() && status.code() != StatusCode::kExpired) {
         co_return status;
       }
@@ -231,21 +236,46 @@ Task<Result<EventList>> HistoryReader::CompleteEvents(ShardId shard, pb::ShardPo
   co_return completed;
 }
 
+// S152: a transfer removes all parts of the position before it, and adds all those of its own.
+Task<Status> HistoryReader::ListTransferredParts(const ShardId& shard,
+                                                 const pb::ShardPosition& before,
+                                                 pb::FeedEvent& event, TimePoint deadline) {
+  runtime_.Count<"feed.transfers_listed">();
+  const size_t max_bytes = std::min(kMaxListedTransferBytes, tuning_.max_event_bytes);
+  pb::Request::List list;
+  *list.mutable_position() = before;
+  DEED_CO_RETURN_IF_ERROR(
+      co_await AppendListedParts(shard, list, AppendRemovedPart, max_bytes, event, deadline));
+  *list.mutable_position() = event.position();
+  list.set_includes_attributes(true);
+  DEED_CO_RETURN_IF_ERROR(
+      co_await AppendListedParts(shard, list, AppendAddedPart, max_bytes, event, deadline));
+  event.set_is_omitted(event.parts().size() > max_bytes);
+  co_return Status();
+}
+
 // S37: the record of a deferred drop has no parts, but the position before it still lists them.
 Task<Status> HistoryReader::ListDroppedParts(const ShardId& shard, const pb::ShardPosition& before,
                                              pb::FeedEvent& event, TimePoint deadline) {
   runtime_.Count<"feed.drops_listed">();
   pb::Request::List list;
   list.set_prefix(event.dropped_prefix());
-  list.set_limit(tuning_.page_part_count);
   *list.mutable_position() = before;
-  while (event.parts().size() <= tuning_.max_event_bytes) {
+  co_return co_await AppendListedParts(shard, std::move(list), AppendRemovedPart,
+                                       tuning_.max_event_bytes, event, deadline);
+}
+
+Task<Status> HistoryReader::AppendListedParts(const ShardId& shard, pb::Request::List list,
+                                              PartAppender append, size_t max_bytes,
+                                              pb::FeedEvent& event, TimePoint deadline) {
+  list.set_limit(tuning_.page_part_count);
+  while (event.parts().size() <= max_bytes) {
     DEED_CO_ASSIGN_OR_RETURN(
         const pb::Reply page,
         co_await lister_.ReadPage(shard.namespace_name(), list,
                                   pb::RevisionToken::default_instance(), deadline));
     for (const pb::Part& part : page.parts()) {
-      AppendRemovedPart(*SerializePart(part), event);
+      append(*SerializePart(part), event);
     }
     if (!page.is_truncated()) {
       break;

@@ -39,7 +39,8 @@ class HistoryReader {
   Task<Result<pb::ShardPosition>> WaitForPosition(ShardId shard, uint64_t index,
                                                   TimePoint deadline);
 
-  // Lists the parts of the deferred drops in `events`, which follow `after` and are in effect.
+  // Lists the parts of the deferred drops and the transfers of runs in `events`, which follow
+  // `after` and are in effect.
   Task<Result<EventList>> CompleteEvents(ShardId shard, pb::ShardPosition after,
                                          std::vector<pb::FeedEvent> events, TimePoint deadline);
 
@@ -54,8 +55,14 @@ class HistoryReader {
   Task<Result<std::vector<pb::FeedEvent>>> ReadSegmentEvents(const ShardId& shard,
                                                              const pb::Slot& slot,
                                                              TimePoint deadline);
+  Task<Status> ListTransferredParts(const ShardId& shard, const pb::ShardPosition& before,
+                                    pb::FeedEvent& event, TimePoint deadline);
   Task<Status> ListDroppedParts(const ShardId& shard, const pb::ShardPosition& before,
                                 pb::FeedEvent& event, TimePoint deadline);
+  // Passes the parts of `list` to `append`, until the parts of `event` exceed `max_bytes`.
+  using PartAppender = void (*)(const SerializedPart&, pb::FeedEvent&);
+  Task<Status> AppendListedParts(const ShardId& shard, pb::Request::List list, PartAppender append,
+                                 size_t max_bytes, pb::FeedEvent& event, TimePoint deadline);
 
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;
