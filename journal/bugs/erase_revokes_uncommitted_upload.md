@@ -13,7 +13,7 @@ A call whose only try is below the horizon removes its own submission, and leave
 
 **Rejected.** Removing every submission of the id after a 422 would hide an earlier one that has committed, so the erasure would keep its chunks.
 
-**Limits.** An upload is still revoked if a try may have been executed and the id is now below the horizon, since nothing disproves its commit.
+**Limits.** [A later fix](erase_revokes_upload_of_unexecuted_try.md) keeps the uploads whose ids are below the horizon.
 By the code, the HTTP server's lookup of unresolved operations compares no digest: it releases a staged upload whose transaction both reused
 a committed id and was answered `unresolved`.
 

@@ -123,9 +123,10 @@ Task<Status> SubmittedUploads::RevokeIfCommitted(UploadKey key, Entry entry) {
     DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
                              co_await reader_.FindOutcome(operation.home, operation.id_bytes,
                                                           runtime_.GetTime() + kLookupTimeout));
-    // Below the horizon, the operation may have committed, and no retry executes it (S14).
+    // Below the horizon, nothing proves a commit (S14). The upload then stays staged, and the
+    // erasure reports its chunks.
     entry.is_committed =
-        reply.code() != pb::Reply::NO_RECEIPT && reply.receipt().refusal() == pb::Receipt::NONE &&
+        reply.code() == pb::Reply::OK && reply.receipt().refusal() == pb::Receipt::NONE &&
         MatchesDigests(reply.receipt(), operation.mutation_digest, operation.content_digest);
   }
   const Upload upload = entry.is_committed ? key.lock() : nullptr;
