@@ -5,10 +5,13 @@
 #include <set>
 #include <tuple>
 
+#include "attempt/store_controller.h"
+#include "base/names.h"
 #include "gc/erasure_summary.h"
 #include "gc/index_root.h"
 #include "gc/open_holds.h"
 #include "gc/state_register.h"
+#include "log/log_evidence.h"
 #include "log/members.h"
 #include "runtime/combinators.h"
 #include "zonal/cleanup.h"
@@ -20,6 +23,8 @@ namespace {
 constexpr int kCondemnationRoundCount = 3;
 constexpr Duration kRoundSpacing = 100ms;
 constexpr Duration kWithdrawalTimeout = 5s;
+constexpr Duration kDiagnosisTimeout = 5s;
+constexpr size_t kMaxHeadReadsInFlight = 64;
 
 // The tails of these logs may have records from before the request.
 std::set<uint64_t> GetSealedLogIds(const pb::IndexRoot& root) {
@@ -65,9 +70,51 @@ class Erasure {
     co_return report_;
   }
 
+  // The deadline ends whichever request is in flight, so its error shows no fault of the store.
+  Task<Status> ExplainFailure(Status error) {
+    if (error.code() != StatusCode::kUnavailable || GetRemainingTime() > kRoundSpacing ||
+        is_failure_explained_) {
+      co_return error;
+    }
+    const TimePoint deadline = pool_.runtime.GetTime() + kDiagnosisTimeout;
+    if (!(co_await state_.Read(deadline)).ok()) {
+      co_return error;
+    }
+    std::string blocker =
+        request_blocker_.empty() ? state_.value().round_blocker() : request_blocker_;
+    if (blocker.empty()) {
+      blocker = (co_await DescribeUnjoinedLog(deadline)).value_or(step_blocker_);
+    }
+    co_return pool_.controller->AddRepeatedError(
+        MakeError(StatusCode::kUnavailable, "timeout while erasing: {}",
+                  blocker.empty() ? "its rounds have not finished" : blocker));
+  }
+
  private:
   Duration GetRemainingTime() const {
     return std::max(Duration::zero(), deadline_ - pool_.runtime.GetTime());
+  }
+
+  // Returns nullopt unless the head of an open log shows that the announced round waits for it.
+  Task<std::optional<std::string>> DescribeUnjoinedLog(TimePoint deadline) {
+    const Result<std::vector<pb::Member>> members =
+        co_await ReadMembers(pool_, member_shard_count_, deadline);
+    const Epoch round = state_.value().announced_round();
+    std::optional<std::string> description;
+    const auto check_member = [&](size_t index) -> Task<Status> {
+      const pb::Member& member = (*members)[index];
+      const LogId log{member.log_id()};
+      DEED_CO_ASSIGN_OR_RETURN(const Revision<pb::Head> head,
+                               co_await FindHead(pool_, log, deadline));
+      if (head.exists() && head.value.state() == pb::Head::OPEN && head.value.min_epoch() < round) {
+        description = fmt::format("log {} of server {} has not joined round {}", log.ToString(),
+                                  QuoteText(member.server_id()), round);
+      }
+      co_return Status();
+    };
+    std::ignore = co_await RunInParallel(pool_.runtime, members.ok() ? members->size() : 0,
+                                         kMaxHeadReadsInFlight, check_member);
+    co_return description;
   }
 
   // S81. Each view from before this call has an epoch below `view_epoch_`, and none from after it.
@@ -83,8 +130,7 @@ class Erasure {
         co_return Status();
       }
       if (GetRemainingTime() <= kRoundSpacing) {
-        co_return MakeError(StatusCode::kUnavailable,
-                            "timeout while erasing: no round has committed");
+        co_return MakeError(StatusCode::kUnavailable, "no round has committed");
       }
       co_await Sleep(pool_.runtime, kRoundSpacing);
     }
@@ -190,8 +236,10 @@ class Erasure {
   Task<Status> WaitForSweep() {
     while (!IsSwept()) {
       if (const Status status = (co_await RunStep({})).status(); !status.ok()) {
+        const Status error = co_await ExplainFailure(status);
+        is_failure_explained_ = true;
         co_return AddContext(
-            status,
+            error,
             "the recorded objects are erased, but the sweep for the uploads of crashed nodes has "
             "not finished; raise --max-duration, run `deed zonal forget` if a zonal bucket is "
             "lost, or pass --skip-sweep (EraseRequest::skips_sweep)");
@@ -212,19 +260,19 @@ class Erasure {
   // Makes a request. Returns false if another erasure has withdrawn it before its execution.
   Task<Result<bool>> ExecuteRequest() {
     DEED_CO_RETURN_IF_ERROR(co_await WriteRequest());
-    std::string blocker = "no round has committed";
     while (true) {
       const Result<CommittedIndex> index = co_await RunStep({});
       if (index.ok() &&
           index->root->erasure().erased_epoch() >= GetErasureRequestEpoch(request_number_)) {
         sealed_log_ids_ = GetSealedLogIds(*index->root);
+        request_blocker_.clear();
         co_return true;
       }
-      if (index.ok() && !index->root->erasure().blocker().empty()) {
-        blocker = index->root->erasure().blocker();
+      if (index.ok()) {
+        request_blocker_ = index->root->erasure().blocker();
       }
       if (GetRemainingTime() <= kRoundSpacing) {
-        co_return MakeError(StatusCode::kUnavailable, "timeout while erasing: {}", blocker);
+        co_return MakeError(StatusCode::kUnavailable, "the request is not executed");
       }
       DEED_CO_RETURN_IF_ERROR(index.status());
       if (GetActiveErasureRequest(index->state) == 0) {
@@ -261,6 +309,9 @@ class Erasure {
   Task<Result<CollectorRunReport>> RunUnsuspended(CollectorRunOptions options) {
     while (true) {
       Result<CollectorRunReport> report = co_await actor_.RunOnce(options, deadline_);
+      if (report.ok() || GetRemainingTime() > Duration::zero()) {
+        step_blocker_ = report.status().message();
+      }
       if (report.code() != StatusCode::kUnavailable || GetRemainingTime() <= kRoundSpacing ||
           !(co_await state_.Read(deadline_)).ok() || state_.value().is_paused()) {
         co_return report;
@@ -277,11 +328,13 @@ class Erasure {
                                       .last_deleted_round = last_round};
     DEED_CO_ASSIGN_OR_RETURN(const CommittedIndex index, co_await RunStep(options));
     if (!index.state.last_error().empty()) {
+      is_failure_explained_ = true;
       co_return MakeError(StatusCode::kUnavailable, "the erasure is incomplete: {}",
                           index.state.last_error());
     }
     for (const pb::Marker& marker : index.root->markers()) {
       if (marker.round() > index.state.deleted_round() && marker.round() <= last_round) {
+        is_failure_explained_ = true;
         co_return MakeError(StatusCode::kUnavailable,
                             "the retention period of round {} ends after the timeout",
                             marker.round());
@@ -319,6 +372,9 @@ class Erasure {
   IndexRootPointer root_;              // Likewise.
   Epoch min_sweep_round_ = 0;
   bool is_sweep_folded_ = false;  // The latest condemnation covers all that the sweep has found.
+  std::string request_blocker_;   // Names a log that has not executed the active request.
+  std::string step_blocker_;  // The error of the latest step that has ended before the deadline.
+  bool is_failure_explained_ = false;
   CollectorRunReport report_;
 };
 
@@ -329,7 +385,12 @@ Task<Result<CollectorRunReport>> EraseGarbage(PoolAccess& pool, Collector& actor
                                               std::optional<Duration> retention_override,
                                               ErasureOptions options, TimePoint deadline) {
   Erasure erasure(pool, actor, member_shard_count, std::move(options), deadline);
-  co_return co_await erasure.Run(std::move(wake_shards), retention_override);
+  Result<CollectorRunReport> report =
+      co_await erasure.Run(std::move(wake_shards), retention_override);
+  if (!report.ok()) {
+    co_return co_await erasure.ExplainFailure(report.status());
+  }
+  co_return report;
 }
 
 }  // namespace deed
