@@ -253,6 +253,12 @@ bool HasFormerRuns(const PartTable& table) {
   return std::ranges::any_of(GetFormerRunParts(table, 0), HasRunReferences);
 }
 
+std::vector<PartPointer> ListFormerRunParts(const PartTable& table) {
+  std::vector<PartPointer> parts;
+  std::ranges::copy_if(GetFormerRunParts(table, 0), std::back_inserter(parts), HasRunReferences);
+  return parts;
+}
+
 // A part without runs stays, and marks the positions below it as expired.
 void PlanFormerRunsExpiry(const PartTable& table, Change& change) {
   change.header.set_is_relocation(true);

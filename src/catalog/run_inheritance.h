@@ -61,6 +61,8 @@ std::optional<TransferredPart> FindTransferredPart(const PartTable& table, std::
 // Returns the oldest former runs that are still retained.
 std::optional<pb::FormerRuns> FindOldestFormerRuns(const PartTable& table);
 bool HasFormerRuns(const PartTable& table);
+// Returns the control parts of all former runs that are still retained.
+std::vector<PartPointer> ListFormerRunParts(const PartTable& table);
 
 // Lets `change` release those runs. Requires that there are some.
 void PlanFormerRunsExpiry(const PartTable& table, Change& change);

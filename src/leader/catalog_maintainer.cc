@@ -7,7 +7,9 @@
 #include "base/logging.h"
 #include "base/names.h"
 #include "catalog/flush_plan.h"
+#include "catalog/internal_parts.h"
 #include "catalog/purge_plan.h"
+#include "catalog/run_inheritance.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
 #include "runtime/combinators.h"
@@ -248,6 +250,57 @@ Task<Result<std::optional<std::string>>> CatalogMaintainer::FindMisplacedName(
   DEED_CO_RETURN_IF_ERROR(co_await reader_.ScanParts(
       shard->state().part_table(), {.needs_contents = false}, check_parts, kNoDeadline));
   co_return name;
+}
+
+Task<Status> CatalogMaintainer::RewriteFormerRuns(SessionPointer session, ShardLeaderPointer shard,
+                                                  PartPointer control_part) {
+  const uint64_t inheritance_index = GetInheritanceIndex(*shard);
+  pb::FormerRuns former;
+  ParseControlPart(*control_part, former);
+  const auto builder = std::make_shared<CatalogRunBuilder>(tuning_.runs);
+  StoredRuns stored;
+  const auto add_parts = [&](std::vector<PartPointer> parts, bool is_last) -> Task<Status> {
+    auto build = [builder, is_last, parts = std::move(parts)] {
+      for (const PartPointer& part : parts) {
+        builder->AddEntry({std::string(part->name()), part});
+      }
+      if (is_last) {
+        builder->EndRun();
+      }
+      return builder->TakeEndedRuns();
+    };
+    co_return co_await StoreRuns(*session, co_await RunOnWorker(runtime_, std::move(build)),
+                                 /*caches_blocks=*/false, stored);
+  };
+  const auto visit = [&](std::vector<PartPointer> parts) {
+    return add_parts(std::move(parts), /*is_last=*/false);
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await reader_.ScanParts(LoadRunSet(former.run_set()), {}, visit, kNoDeadline));
+  DEED_CO_RETURN_IF_ERROR(co_await add_parts({}, /*is_last=*/true));
+  DEED_CO_RETURN_IF_ERROR(co_await WaitUntilEditable(*session, shard, inheritance_index));
+  const PartTable& table = shard->state().part_table();
+  if (const PartPointer current = table.FindResident(control_part->name());
+      current == nullptr || current->bytes() != control_part->bytes() ||
+      HasDetachedDrop(table, former.position())) {
+    co_return MakeError(StatusCode::kUnavailable,
+                        "the former runs of {} have expired or are purged",
+                        QuoteText(FormatShardName(shard->namespace_name())));
+  }
+  const uint64_t tier = former.run_set().runs(0).tier();
+  former.clear_run_set();
+  for (pb::CatalogRun& run : stored.runs) {
+    run.set_tier(tier);
+    *former.mutable_run_set()->add_runs() = std::move(run);
+  }
+  Change change = shard->CreateChange();
+  change.header.set_is_relocation(true);
+  change.removed.push_back(control_part);
+  if (former.has_run_set()) {  // A part without runs would mark the earlier positions as expired.
+    change.added.push_back(CreateControlPart(control_part->name(), former, former.run_set()));
+  }
+  session->Append({.changes = {std::move(change)}});
+  co_return Status();
 }
 
 Task<Status> CatalogMaintainer::FlushShards(SessionPointer session,

@@ -33,6 +33,11 @@ class CatalogMaintainer {
   // removed or moved to another shard before the call.
   Task<Status> RewriteShard(SessionPointer session, ShardLeaderPointer shard);
 
+  // S117. Replaces the former runs in `control_part` by runs that have packs of their own, and only
+  // the parts that were bound when those left the shard. Fails while a drop is pending.
+  Task<Status> RewriteFormerRuns(SessionPointer session, ShardLeaderPointer shard,
+                                 PartPointer control_part);
+
   // Succeeds if a split, a join or a transfer would omit no bound part of `shard` (S116). Unless
   // its generation proves that, the first call starts a scan of the shard, and each waits for it
   // briefly.

@@ -39,16 +39,19 @@ std::vector<PartPointer> ShardViews::PlanRetention(const Change& change) const {
 
 std::vector<PartPointer> ShardViews::PlanExpiry(TimePoint now, uint64_t erasure_request_number,
                                                 uint64_t erasure_view_epoch) {
-  uint64_t min_index = 0;
+  // S117: a split, a join or a transfer during the request also lets views keep former runs.
+  bool ends_views = erasure_request_number != 0 && HasFormerRuns(state_.part_table());
   if (erasure_request_number > started_erasure_number_) {
     started_erasure_number_ = erasure_request_number;
     sweep_start_.reset();
     is_sweep_due_ = true;
     erasure_view_epoch_ = erasure_view_epoch;
-    if (HasRetainedContent(state_.part_table()) || HasFormerRuns(state_.part_table()) ||
-        state_.part_table().has_drops()) {
-      min_index = state_.last_index();
-    }
+    ends_views =
+        ends_views || HasRetainedContent(state_.part_table()) || state_.part_table().has_drops();
+  }
+  uint64_t min_index = 0;
+  if (ends_views) {
+    min_index = state_.last_index();
   }
   return table_.FindEndedViews(now, min_index, erasure_view_epoch);
 }
@@ -56,10 +59,12 @@ std::vector<PartPointer> ShardViews::PlanExpiry(TimePoint now, uint64_t erasure_
 ShardViews::SweepStep ShardViews::PlanSweep(size_t max_part_count, size_t max_bytes,
                                             BlockSet& blocks) {
   is_sweep_due_ = table_.TakeHasEndedView() || is_sweep_due_;
-  if (!sweep_start_ && std::exchange(is_sweep_due_, false)) {
+  // An erasure waits for each earlier inherited view to end, or to get a later epoch.
+  const bool may_finish_erasure = finished_erasure_number_ < started_erasure_number_ &&
+                                  !HasInheritedViewBelow(table_, erasure_view_epoch_);
+  if (!sweep_start_ && (std::exchange(is_sweep_due_, false) || may_finish_erasure)) {
     sweep_start_ = kRetainedPrefix;
-    // The end of an inherited view starts another sweep.
-    sweep_finishes_erasure_ = !HasInheritedViewBelow(table_, erasure_view_epoch_);
+    sweep_finishes_erasure_ = may_finish_erasure;
   }
   SweepStep step;
   if (!sweep_start_) {

@@ -65,6 +65,12 @@ Result<pb::Reply> PlanOpening(LogSession& session, ShardLeader& shard, const pb:
     DEED_RETURN_IF_ERROR(CheckViewLimit(session, shard, step.reader_principal()));
   }
   pb::View& view = *reply.mutable_shard()->add_views() = session.CreateView(shard);
+  // S81: the targets of a pending split, join or transfer may have removed its parts already.
+  for (const auto& [try_id, lock] : shard.control().locks().locks()) {
+    if (lock.state == LockTable::State::kPrepared && PassesRuns(lock.mode)) {
+      view.set_epoch(std::min(view.epoch(), lock.intent.epoch()));
+    }
+  }
   view.set_id(step.id());
   view.set_lease_ms(step.lease_ms());
   view.set_reader_principal(step.reader_principal());
@@ -75,15 +81,30 @@ Result<pb::Reply> PlanOpening(LogSession& session, ShardLeader& shard, const pb:
   return reply;
 }
 
+// S117. Adds the positions, epochs and inheritances of the views that `inheritance` stands for.
+void ListSourceViews(const ShardLeader& shard, const pb::View::Inheritance& inheritance,
+                     pb::ShardReply& reply) {
+  // Until its resolution, the source can still open a view of an earlier position.
+  if (shard.control().locks().locks().contains(inheritance.try_id())) {
+    reply.add_views()->mutable_position()->set_index(inheritance.max_source_index());
+  }
+  for (const auto& [view_id, entry] : shard.views().table().leases()) {
+    if (entry.view.position().index() <= inheritance.max_source_index()) {
+      pb::View& view = *reply.add_views();
+      view.mutable_position()->set_index(entry.view.position().index());
+      view.set_epoch(entry.view.epoch());
+      if (entry.view.has_inheritance()) {
+        *view.mutable_inheritance() = entry.view.inheritance();
+      }
+    }
+  }
+}
+
 pb::Reply PlanLaterStep(LogSession& session, ShardLeader& shard, const pb::ViewStep& step,
                         Change& change) {
   pb::Reply reply = MakeReply(pb::Reply::OK);
   if (step.action() == pb::ViewStep::FIND_INHERITED) {
-    // S117: until its resolution, the source can still open a view of an earlier position.
-    if (shard.control().locks().Find(step.inheritance().try_id()) != nullptr ||
-        shard.views().table().HasLeaseBelow(step.inheritance().max_source_index() + 1)) {
-      reply.mutable_shard()->add_views();
-    }
+    ListSourceViews(shard, step.inheritance(), *reply.mutable_shard());
   } else if (const ViewTable::Entry* entry = shard.views().table().FindLease(step.id())) {
     pb::View& view = *reply.mutable_shard()->add_views() = entry->view;
     change.removed.push_back(entry->part);

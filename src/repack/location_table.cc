@@ -52,11 +52,7 @@ LocationTable::LocationTable(Runtime& runtime, LogSession& session, CatalogReade
       session_(session),
       reader_(reader),
       limit_bytes_(limit_bytes),
-      on_change_(std::move(on_change)) {
-  session_.SetChangeObserver(std::bind_front(&LocationTable::ApplyChange, this));
-}
-
-LocationTable::~LocationTable() { session_.SetChangeObserver(nullptr); }
+      on_change_(std::move(on_change)) {}
 
 Task<> LocationTable::SynchronizeNamespaces() {
   co_await RemoveNamespaces();

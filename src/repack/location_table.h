@@ -47,12 +47,14 @@ class LocationTable {
     TimePoint first_zonal_time = kNoDeadline;  // Since when they may use zonal segments.
   };
 
-  // Observes `session`, which must outlive the table.
+  // `session` must outlive the table.
   LocationTable(Runtime& runtime, LogSession& session, CatalogReader& reader, size_t limit_bytes,
                 ChangeHandler on_change);
   LocationTable(const LocationTable&) = delete;
   LocationTable& operator=(const LocationTable&) = delete;
-  ~LocationTable();
+
+  // Must be called after each change that the session applies.
+  void ApplyChange(const ShardLeader& shard, const Change& change);
 
   // Adds the namespaces that were adopted since the previous call, and removes the released ones.
   // Other changes take effect at once. Calls must not overlap.
@@ -93,7 +95,6 @@ class LocationTable {
   Namespace* FindNamespace(const ShardLeader& shard);
   Task<Status> AddNamespace(Namespace& entry);
   Task<> RemoveNamespaces();
-  void ApplyChange(const ShardLeader& shard, const Change& change);
   void AddPart(Namespace& entry, const PartPointer& part, SpanChange::Cause cause,
                bool is_relocation = false);
   void RemovePart(Namespace& entry, const PartPointer& part, bool leaves_garbage);

@@ -8,6 +8,7 @@
 #include "gc/erasure_summary.h"
 #include "gc/index_lookup.h"
 #include "gc/index_root.h"
+#include "repack/arrival_relocator.h"
 #include "repack/location_table.h"
 #include "repack/relocator.h"
 #include "repack/repack_queue.h"
@@ -54,7 +55,14 @@ class LogRepacker {
         relocator_(pool_, tuning, session_, own_log.catalog_reader(), epochs, holds, references),
         isolator_(pool_, tuning, own_log, epochs, holds, references) {
     session_.erasure().Start(runtime_.GetTime(), options.erasure_period);
+    session_.SetChangeObserver([this](const ShardLeader& shard, const Change& change) {
+      table_.ApplyChange(shard, change);
+      arrivals_.ObserveChange(shard, change);
+    });
   }
+  LogRepacker(const LogRepacker&) = delete;
+  LogRepacker& operator=(const LogRepacker&) = delete;
+  ~LogRepacker() { session_.SetChangeObserver(nullptr); }
 
   Task<> Run() {
     while (true) {
@@ -343,7 +351,8 @@ class LogRepacker {
   uint64_t request_number_ = 0;  // Of the active erasure request.
   Relocator relocator_;
   ShardIsolator isolator_;
-  ShardEraser eraser_{runtime_, session_, isolator_};
+  ShardEraser eraser_{runtime_, session_, epochs_, isolator_};
+  ArrivalRelocator arrivals_{runtime_, session_, epochs_, isolator_};
 };
 
 }  // namespace

@@ -21,10 +21,21 @@ bool HasIntentBelow(const ShardLeader& shard, Epoch epoch) {
       });
 }
 
+// S117: if a view from after the start of the erasure has the parts of all former runs, none of
+// them was removed before that start. The runs are then rewritten, since that view stays open.
+bool HasEarlierFormerRuns(const ShardLeader& shard, Epoch view_epoch) {
+  const std::optional<pb::FormerRuns> oldest = FindOldestFormerRuns(shard.state().part_table());
+  const auto is_later_view = [&](const ViewTable::Entry& entry) {
+    return entry.view.epoch() >= view_epoch && entry.view.position().index() < oldest->position();
+  };
+  return oldest &&
+         std::ranges::none_of(std::views::values(shard.views().table().leases()), is_later_view);
+}
+
 // Returns true if the shard has references that no relocation can move.
-bool HasUnmovableParts(const ShardLeader& shard) {
-  const PartTable& table = shard.state().part_table();
-  return table.has_drops() || HasFormerRuns(table) || shard.control().AreRunsLocked();
+bool HasUnmovableParts(const ShardLeader& shard, Epoch view_epoch) {
+  return shard.state().part_table().has_drops() || HasEarlierFormerRuns(shard, view_epoch) ||
+         shard.control().AreRunsLocked();
 }
 
 uint64_t GetStagedErasedEpoch(const PartTable& table) {
@@ -54,7 +65,8 @@ std::vector<ShardLeaderPointer> ShardEraser::SelectDueShards(uint64_t request_nu
     return shards;
   }
   for (const ShardLeaderPointer& shard : std::views::values(session_.shards())) {
-    if (GetErasedEpoch(*shard) < epoch && !HasUnmovableParts(*shard) &&
+    if (GetErasedEpoch(*shard) < epoch &&
+        !HasUnmovableParts(*shard, epochs_.erasure_view_epoch()) &&
         shard->views().IsErased(request_number) && !HasIntentBelow(*shard, epoch)) {
       shards.push_back(shard);
     }
@@ -67,6 +79,7 @@ Task<Status> ShardEraser::VerifyDueShards(uint64_t request_number) {
   DEED_CO_RETURN_IF_ERROR(co_await session_.WaitUntilIdle(kNoDeadline));
   const Epoch epoch = GetErasureRequestEpoch(request_number);
   const std::vector<ShardLeaderPointer> shards = SelectDueShards(request_number);
+  const Epoch view_epoch = epochs_.erasure_view_epoch();
   std::vector<ErasureState> states;
   for (const ShardLeaderPointer& shard : shards) {
     shard->verification_epoch() =
@@ -78,12 +91,15 @@ Task<Status> ShardEraser::VerifyDueShards(uint64_t request_number) {
   DEED_CO_RETURN_IF_ERROR(co_await isolator_.MoveParts(shards, {.min_erased_epoch = epoch}));
   const auto finish_shard = [&](size_t index) -> Task<Status> {
     const ShardLeaderPointer& shard = shards[index];
-    const Status status = co_await isolator_.RewriteRuns(shard);
+    Status status = co_await isolator_.RewriteRuns(shard);
+    if (status.ok()) {
+      status = co_await isolator_.RewriteFormerRuns(shard);
+    }
     co_await Sleep(runtime_, Duration::zero());
     DEED_CO_RETURN_IF_ERROR(co_await session_.WaitUntilIdle(kNoDeadline));
     const std::optional<uint64_t> reached_epoch =
         std::exchange(shard->verification_epoch(), std::nullopt);
-    if (status.ok() && reached_epoch && !HasUnmovableParts(*shard)) {
+    if (status.ok() && reached_epoch && !HasUnmovableParts(*shard, view_epoch)) {
       runtime_.Count<"repack.verified_shards">();
       runtime_.Count<"repack.repeated_verifications">(*reached_epoch < epoch ? 1 : 0);
       states[index].erased_epoch = *reached_epoch;

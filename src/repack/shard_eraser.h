@@ -9,8 +9,9 @@ namespace deed {
 // Raises the erased epochs of the shards of one log to that of an erasure request (S123).
 class ShardEraser {
  public:
-  ShardEraser(Runtime& runtime, LogSession& session, ShardIsolator& isolator)
-      : runtime_(runtime), session_(session), isolator_(isolator) {}
+  ShardEraser(Runtime& runtime, LogSession& session, const EpochTracker& epochs,
+              ShardIsolator& isolator)
+      : runtime_(runtime), session_(session), epochs_(epochs), isolator_(isolator) {}
 
   // Returns true if every shard has reached the epoch of the request.
   bool IsRequestExecuted(uint64_t request_number) const;
@@ -29,6 +30,7 @@ class ShardEraser {
 
   Runtime& runtime_;
   LogSession& session_;
+  const EpochTracker& epochs_;
   ShardIsolator& isolator_;
 };
 

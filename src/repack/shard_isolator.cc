@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "catalog/internal_parts.h"
+#include "catalog/run_inheritance.h"
 #include "leader/catalog_maintainer.h"
 #include "runtime/combinators.h"
 #include "runtime/offload.h"
@@ -90,6 +91,20 @@ Task<Status> ShardIsolator::RewriteRuns(ShardLeaderPointer shard) {
   co_return co_await own_log_.catalog_maintainer().RewriteShard(session_, std::move(shard));
 }
 
+Task<Status> ShardIsolator::RewriteFormerRuns(ShardLeaderPointer shard) {
+  for (const PartPointer& part : ListFormerRunParts(shard->state().part_table())) {
+    pb::FormerRuns former;
+    ParseControlPart(*part, former);
+    if (const PartTable table = LoadRunSet(former.run_set());
+        table.has_drops() || MayKeepRemovedEntries(table)) {
+      runtime_.Count<"repack.rewritten_former_runs">();
+      DEED_CO_RETURN_IF_ERROR(
+          co_await own_log_.catalog_maintainer().RewriteFormerRuns(session_, shard, part));
+    }
+  }
+  co_return Status();
+}
+
 Task<Status> ShardIsolator::MoveParts(std::vector<ShardLeaderPointer> shards, Selection selection) {
   Job job{std::move(shards), selection};
   for (const ShardLeaderPointer& shard : job.shards) {
@@ -110,6 +125,22 @@ Task<Status> ShardIsolator::MoveParts(std::vector<ShardLeaderPointer> shards, Se
     }
   }
   co_return Status();
+}
+
+Task<Status> ShardIsolator::MoveEarlierSpans(std::vector<PartReference> references, Epoch epoch) {
+  std::vector<std::string> object_ids;
+  for (const PartReference& reference : references) {
+    for (const SpanFields& span : reference.part->GetSpans()) {
+      if (span.size > 0 && GetObjectErasedEpoch(span.object_id) < epoch) {
+        object_ids.emplace_back(span.object_id);
+      }
+    }
+  }
+  // The segment that binds a part may also hold its bytes.
+  LogWriter& writer = session_->writer();
+  DEED_CO_RETURN_IF_ERROR(
+      co_await writer.WaitUntilEffective(writer.GetAppendedPosition(), kNoDeadline));
+  co_return co_await MoveReferences(std::move(object_ids), std::move(references));
 }
 
 Task<Status> ShardIsolator::ScanShards(

@@ -32,8 +32,13 @@ class ShardIsolator {
   // together may fill an object.
   Task<Status> MoveParts(std::vector<ShardLeaderPointer> shards, Selection selection);
 
+  // Moves the parts of `references` out of the objects whose erased epoch is below `epoch`.
+  Task<Status> MoveEarlierSpans(std::vector<PartReference> references, Epoch epoch);
+
   // Succeeds once the runs keep no entry of a part that was removed before the call.
   Task<Status> RewriteRuns(ShardLeaderPointer shard);
+  // The same for its former runs, and the parts that were removed before those left the shard.
+  Task<Status> RewriteFormerRuns(ShardLeaderPointer shard);
 
  private:
   struct Job;

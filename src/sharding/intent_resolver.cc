@@ -5,6 +5,7 @@
 
 #include "catalog/internal_parts.h"
 #include "runtime/combinators.h"
+#include "sharding/inherited_views.h"
 #include "sharding/participant.h"
 
 namespace deed {
@@ -78,20 +79,9 @@ void IntentResolver::ScanShards(bool is_final) {
   if (session == nullptr) {
     return;
   }
-  if (++scan_count_ % kScansPerViewInquiry == 0 || is_final) {
-    // An idle shard is not in `active_shards`, and its inherited views must end too.
-    for (const ShardId& id : session->viewed_shards()) {
-      const ShardLeaderPointer shard = session->Find(id);
-      if (shard == nullptr) {
-        continue;
-      }
-      for (const auto& [view_id, entry] : shard->views().table().leases()) {
-        if (entry.view.has_inheritance()) {
-          StartOnce(view_keys_, {shard.get(), entry.view.inheritance().try_id()},
-                    ReleaseInheritedView(session, shard, entry.view));
-        }
-      }
-    }
+  if ((++scan_count_ % kScansPerViewInquiry == 0 || is_final) && !is_finished_ &&
+      !std::exchange(is_reviewing_views_, true)) {
+    tasks_.Spawn(ReviewViews(session));
   }
   const TimePoint max_lock_time = runtime_.GetTime() - tuning_.inquiry_delay;
   OldLocksByHome old_locks;
@@ -211,29 +201,9 @@ Task<Result<bool>> IntentResolver::InquireAboutLocks(const ShardId& home,
   co_return has_abandoned_try;
 }
 
-// S117. Does nothing while a source has a view that `view` stands for.
-Task<Status> IntentResolver::ReleaseInheritedView(SessionPointer session, ShardLeaderPointer shard,
-                                                  pb::View view) {
-  for (const std::string& source : view.inheritance().source_shards()) {
-    PeerRequest request = CreateShardRequest(ShardId(source), 0);
-    pb::ViewStep& step = *request.message.mutable_shard()->mutable_view();
-    step.set_action(pb::ViewStep::FIND_INHERITED);
-    *step.mutable_inheritance() = view.inheritance();
-    DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
-                             co_await caller_.Call(request, runtime_.GetTime() + kInquiryTimeout));
-    if (reply.code() != pb::Reply::OK || !reply.shard().views().empty()) {
-      co_return Status();
-    }
-  }
-  DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(*session, shard, kNoDeadline));
-  if (const ViewTable::Entry* entry = shard->views().table().FindLease(view.id())) {
-    runtime_.Count<"view.released_inherited">();
-    Change change = shard->CreateChange();
-    change.header.set_is_relocation(true);
-    change.removed.push_back(entry->part);
-    session->Append({.changes = {std::move(change)}});
-  }
-  co_return Status();
+Task<> IntentResolver::ReviewViews(SessionPointer session) {
+  co_await ReviewInheritedViews(runtime_, caller_, std::move(session));
+  is_reviewing_views_ = false;
 }
 
 Task<Status> IntentResolver::SendResolution(ShardId shard, uint64_t try_id, bool is_committed) {

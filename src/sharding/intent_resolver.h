@@ -61,8 +61,7 @@ class IntentResolver {
   Task<> RunInquiry(ShardId home, std::vector<OldLock> locks);
   // Starts the resolutions of the tries that have ended. Returns true if `home` has abandoned one.
   Task<Result<bool>> InquireAboutLocks(const ShardId& home, const std::vector<OldLock>& locks);
-  Task<Status> ReleaseInheritedView(SessionPointer session, ShardLeaderPointer shard,
-                                    pb::View view);
+  Task<> ReviewViews(SessionPointer session);
   Task<Status> SendResolution(ShardId shard, uint64_t try_id, bool is_committed);
 
   Runtime& runtime_;
@@ -73,7 +72,7 @@ class IntentResolver {
   std::map<TaskKey, Future<Status>> completions_;
   std::set<TaskKey> resolution_keys_;
   std::map<ShardId, InquirySchedule> inquiry_schedules_;  // By home.
-  std::set<TaskKey> view_keys_;
+  bool is_reviewing_views_ = false;
   uint64_t scan_count_ = 0;
   TaskScope tasks_{runtime_};
   TaskScope timer_{runtime_};

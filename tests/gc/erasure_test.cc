@@ -365,6 +365,19 @@ TEST_F(ErasureTest, KeepsAnUploadWhoseOnlyTryWasBelowTheHorizon) {
   ExpectCommitAfterErasure(node, upload);
 }
 
+TEST_F(ErasureTest, KeepsAnUploadWhoseUnresolvedOperationHasFallenBelowTheHorizon) {
+  options().pool_settings.receipt_retention = 20s;
+  sim::SimNode& node = cluster_.StartNode("node");
+  const Upload upload = StageBlob(node);
+  const OperationId id = CommitDuringFault(node, upload, "namespaces/").operation_id;
+  for (int index = 0; index < 4; ++index) {
+    RunFor(30s);
+    Publish(node, std::to_string(index), MakeInlineFiles("other"));
+  }
+  ExpectCommitAfterErasure(node, upload);
+  EXPECT_EQ(CommitTransaction(node, {{Drop{"table"}}, id}).reason, Reason::kBelowHorizon);
+}
+
 TEST_F(ErasureTest, RevokesAnUploadWhoseCommittedOperationIdIsReusedLater) {
   sim::SimNode& node = cluster_.StartNode("node");
   Publish(node, "other", MakeInlineFiles("other"));
@@ -423,6 +436,46 @@ TEST_F(ErasureTest, FinishesWhilePartsOfAnOldPackAreRenamed) {
 TEST_F(ErasureTest, FinishesWhileAPartOfAnOldPackIsCloned) {
   ExpectErasureDuringImports(
       [](const std::string& name) -> Mutation { return Clone{"table", "0", name, "target"}; });
+}
+
+TEST_F(ErasureTest, FinishesWhileAPartIsRenamedFasterThanItIsCopied) {
+  cluster_.default_config().tuning.placement.min_tenure = 60min;  // The logs are not merged.
+  sim::SimNode& node = cluster_.StartNode("node");
+  sim::SimNode& target = cluster_.StartNode("target");
+  ASSERT_TRUE(target.Run(target.Publish({"target", "part", {}}, {{"data", "live"}})).ok());
+  PublishBesideRemovedPart(node);
+  for (sim::SimNode* leader : {&node, &target}) {
+    leader->store().SetInterceptor([](const sim::StoreEvent& event) -> Duration {
+      return !event.is_reply && event.key.starts_with("packs/") ? 3s : 0s;
+    });
+  }
+  const auto report = StartErasure(node, /*retention=*/0s, /*timeout=*/2min);
+  std::string source_name = "table";
+  std::string target_name = "target";
+  // The part returns under another name, so no copy that began earlier finds it.
+  int index = 0;
+  for (std::string name = "kept"; !report.IsReady(); std::swap(source_name, target_name)) {
+    const std::string new_name = fmt::format("kept-{}", ++index);
+    Commit(node, Rename{source_name, std::exchange(name, new_name), new_name, target_name});
+  }
+  EXPECT_EQ(report.Get().status().message(), "");
+  EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
+  ExpectFiles(node, fmt::format("kept-{}", index), {{"data", "live"}}, source_name);
+}
+
+TEST_F(ErasureTest, TimeoutNamesTheServerThatHasNotJoinedARound) {
+  options().collector.interval = 10min;
+  sim::SimNode& server = cluster_.StartNode("server");
+  PublishAndDrop(server);
+  sim::SimNode& command = cluster_.StartNode("command", NodeMode::kTransient);
+  server.store().SetInterceptor([](const sim::StoreEvent& event) -> Duration {
+    return !event.is_reply && event.key == kCollectorStateKey ? 1min : 0min;
+  });
+  for (Duration timeout = 1s; timeout < 1500ms; timeout += 37ms) {
+    const Status status = command.Run(StartErasure(command, 0s, timeout).Take()).status();
+    EXPECT_THAT(status.message(), testing::StartsWith("timeout while erasing: "));
+    EXPECT_THAT(status.message(), testing::HasSubstr("of server \"server\""));
+  }
 }
 
 TEST_F(ErasureTest, PauseStopsTheRepackOfARequest) {

@@ -259,6 +259,99 @@ TEST_F(TransferTest, AnErasureEndsTheInheritedViewOfAnIdleTable) {
   EXPECT_EQ(ReadContent({"b", "p998"}), "ap998");
 }
 
+TEST_F(TransferTest, AChainOfInheritedViewsEndsTogetherWithTheViewAtItsStart) {
+  StartNodes();
+  FillTable("a", 1000);
+  FillTable("b", 1000);
+  const PartInfo part = ListInfos("a").front();
+  const Result<View> view = GetNode().Run(GetNode().core().OpenView({"a", 30min}));
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_THAT(Commit(GetNode(), {{ExchangeNamespaces{"a", "b"}}}), IsCommitted());
+  }
+  ASSERT_THAT(Commit(GetNode(), {{Remove{"a", part.name}}}), IsCommitted());
+  cluster_.scheduler().RunFor(1min);
+  EXPECT_EQ(GetCounter("view.released_inherited"), 1);  // "b" had no view at the first exchange.
+  EXPECT_EQ(ReadContent({"a", part.name, part.version}), "a" + part.name);
+
+  ASSERT_TRUE(GetNode().Run(GetNode().core().ReleaseView({"a", view->id})).ok());
+  cluster_.scheduler().RunFor(5s);
+  EXPECT_EQ(GetCounter("view.released_inherited"), 80);
+}
+
+TEST_F(TransferTest, AnErasureRewritesTheFormerRunsThatALaterViewKeeps) {
+  StartNodes();
+  FillTable("a", 1000);
+  ASSERT_THAT(Commit(GetNode(), {{Remove{"a", "p999"}}}), IsCommitted());
+  const std::vector<PartInfo> parts = ListInfos("a");
+  const ShardLeaderPointer shard = GetNode().core().components().own_log.Find(ShardId("a"));
+  const std::string run_key = GetCopyKey(*shard->state().part_table().runs().GetRuns().back(), 0);
+  std::optional<View> view;
+  const auto open_and_rename = [&]() -> Task<Status> {  // It precedes the first request.
+    DEED_CO_ASSIGN_OR_RETURN(view, co_await GetNode().core().OpenView({"a", 30min}));
+    Transaction transaction{{RenameNamespace{"a", "b"}}};
+    co_return (co_await GetNode().core().Commit(std::move(transaction))).status();
+  };
+  const Result<CollectorRunReport> report = GetNode().Run(GetNode().core().EraseGarbage(
+      0s, GetNode().runtime().GetTime() + 2min, {.check_preconditions = open_and_rename}));
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_FALSE(HasObjectWith("ap999"));
+  EXPECT_FALSE(cluster_.server().objects().Contains(run_key));
+  ASSERT_TRUE(GetNode().Run(GetNode().core().RenewView({"a", view->id})).ok());
+  const std::vector<PartInfo> viewed_parts = ListInfos("a", view->revision);
+  EXPECT_TRUE(std::ranges::equal(viewed_parts, parts, {}, &PartInfo::version, &PartInfo::version));
+  EXPECT_EQ(ReadContent({"a", parts.front().name, parts.front().version}), "ap0");
+  const Result<FsckReport> check =
+      nodes_[2]->Run(CheckPool(nodes_[2]->pool(), PoolSettings().member_shard_count, {}, 30s));
+  ASSERT_TRUE(check.ok()) << check.status().message();
+  EXPECT_EQ(check->problem_count, 0);
+}
+
+TEST_F(TransferTest, AnErasureDoesNotAwaitAnInheritedViewThatStandsForALaterOne) {
+  cluster_.default_config().options.collector.is_enabled = false;
+  cluster_.default_config().tuning.placement.min_tenure = 60min;
+  StartNodes();
+  FillTable("a", 1000);
+  ASSERT_THAT(Publish(*nodes_[1], "b", "first"), IsCommitted());
+  ASSERT_THAT(Commit(*nodes_[1], {{Remove{"b", "first"}}}), IsCommitted());
+  const auto get_epoch = [&](size_t index) {
+    return nodes_[index]->core().components().own_log.GetSession()->min_epoch();
+  };
+  // The leader of the target joins the first round of the erasure only after the rename.
+  nodes_[1]->store().SetInterceptor([](const sim::StoreEvent& event) -> Duration {
+    return !event.is_reply && event.key == kCollectorStateKey ? 2s : 0s;
+  });
+  cluster_.scheduler().RunFor(1s);
+  const auto report = SpawnFuture(
+      GetNode().tasks(), GetNode().core().EraseGarbage(0s, GetNode().runtime().GetTime() + 2min));
+  ASSERT_TRUE(cluster_.scheduler().RunUntil([&] { return get_epoch(0) > get_epoch(1); }));
+  const Result<View> view = GetNode().Run(GetNode().core().OpenView({"a", 30min}));
+  ASSERT_THAT(Commit(*nodes_[1], {{RenameNamespace{"a", "b"}}}), IsCommitted());
+  ASSERT_GT(get_epoch(0), get_epoch(1));
+  nodes_[1]->store().SetInterceptor(nullptr);
+  ASSERT_THAT(Commit(*nodes_[1], {{Remove{"b", "p0"}}}), IsCommitted());
+
+  EXPECT_EQ(GetNode().Run(report.Take()).status().message(), "");
+  const PartInfo part = ListInfos("a", view->revision).front();
+  EXPECT_EQ(ReadContent({"a", part.name, part.version}), "ap0");
+}
+
+TEST_F(TransferTest, AnErasureEndsAnEarlierViewOfATableThatIsRenamedDuringIt) {
+  StartNodes();
+  FillTable("a", 1000);
+  const Result<View> view = GetNode().Run(GetNode().core().OpenView({"a", 30min}));
+  const auto report = SpawnFuture(
+      GetNode().tasks(), GetNode().core().EraseGarbage(0s, GetNode().runtime().GetTime() + 2min));
+  const EpochTracker& epochs = GetNode().core().components().epochs;
+  ASSERT_TRUE(cluster_.scheduler().RunUntil([&] { return epochs.erasure_request_number() != 0; }));
+  const uint64_t request_number = epochs.erasure_request_number();
+  cluster_.scheduler().RunFor(600ms);  // The leader takes note of the request.
+  ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{"a", "b"}}}), IsCommitted());
+  ASSERT_EQ(epochs.erasure_request_number(), request_number);
+  EXPECT_EQ(GetNode().Run(report.Take()).status().message(), "");
+  EXPECT_EQ(GetNode().Run(GetNode().core().RenewView({"a", view->id})).code(),
+            StatusCode::kExpired);
+}
+
 TEST_F(TransferTest, AnErasureWithoutAnOverrideKeepsTheRevisionsBeforeARename) {
   cluster_.default_config().options.collector.retention = 2min;
   StartNodes();
@@ -476,7 +569,42 @@ TEST_F(TransferTest, AViewOfATableWithoutPropertiesIsRestoredAfterTwoExchanges) 
   EXPECT_EQ(ReadContent({"copy", "p0"}), "ap0");
 }
 
+TEST_F(TransferTest, TheFeedListsTheStoredPartsOfAnExchange) {
+  cluster_.default_config().options.collector.retention = 2min;
+  StartNodes();
+  FillTable("a", 1500);
+  FillTable("b", 2);
+  const auto get_revision = [&](const std::string& name) {
+    return GetNode().Run(GetNode().core().ListParts(name, {}, kNoDeadline))->revision;
+  };
+  const std::vector<ChangeRequest> requests = {{"a", get_revision("a")}, {"b", get_revision("b")}};
+  std::map<std::string, std::vector<PartInfo>> earlier_parts;
+  for (const ChangeRequest& request : requests) {  // The streams of this node are then running.
+    earlier_parts[request.namespace_name] = ListInfos(request.namespace_name);
+    ASSERT_TRUE(GetNode().Run(GetNode().core().ReadChanges(request)).ok());
+  }
+  ASSERT_THAT(Commit(GetNode(), {{ExchangeNamespaces{"a", "b"}}}), IsCommitted());
+  const auto get_versions = [](const auto& parts) {
+    std::map<std::string, std::string> versions;
+    for (const auto& part : parts) {
+      versions.emplace(part.name, part.version);
+    }
+    return versions;
+  };
+  for (sim::SimNode* node : nodes_) {
+    for (const ChangeRequest& request : requests) {
+      const Result<ChangePage> page = node->Run(node->core().ReadChanges(request));
+      ASSERT_TRUE(page.ok()) << page.status().message();
+      const ChangeEntry& entry = page->changes.at(0);
+      EXPECT_EQ(get_versions(entry.removed), get_versions(earlier_parts[request.namespace_name]));
+      EXPECT_EQ(get_versions(entry.added), get_versions(ListInfos(request.namespace_name)));
+    }
+    cluster_.scheduler().RunFor(30s);  // The next node reads the segment.
+  }
+}
+
 TEST_F(TransferTest, TheFeedListsASmallRenameAndExpiresAtALargeOne) {
+  cluster_.default_config().tuning.feed.max_event_bytes = 10'000;
   StartNodes();
   FillTable("small", 2);
   FillTable("large", 1000);

@@ -19,7 +19,9 @@ with OperatorDeployment("--latency", "express") as deployment:
     for index in range(CLIENT_COUNT):
         put_part(nodes["a"], "a", f"part_{index}", {"data": b"%d" % index * 100})
     # A leader copies a part into a pack, which is slower than a write of its log.
-    deployment.set_faults({"key_prefix": "pool/packs/", "latency_multiplier": 1000})
+    deployment.set_faults(
+        {"key_prefix": "pool/packs/", "methods": ["PUT", "GET"], "latency_multiplier": 1000}
+    )
 
     def move_part(thread_index, step_index):
         source, target = "ba" if step_index % 2 else "ab"
