@@ -7,11 +7,10 @@ does by default. The caller relies on `finish`. With --control, the proxy answer
 
 import contextlib
 import sys
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from _deployment import Deployment, report_findings, send_request
+from _deployment import Deployment, report_findings, send_request, start_server_thread
 from _gateway import IS_CONTROL
 
 sys.path.insert(0, "clients/python")
@@ -43,7 +42,7 @@ findings = []
 with Deployment() as deployment:
     node = deployment.start_node("server")
     proxy = ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler)
-    threading.Thread(target=proxy.serve_forever, daemon=True).start()
+    start_server_thread(proxy)
     client = Client(f"http://127.0.0.1:{proxy.server_port}", timeout_s=3)
     with client.open_upload() as upload, contextlib.suppress(DeedError):
         with ThreadPoolExecutor(len(FILES)) as executor:

@@ -24,7 +24,14 @@ import threading
 import time
 from urllib.parse import urlsplit
 
-from _deployment import build_tar, generate_operation_id, report_findings, send_request, wait_until
+from _deployment import (
+    build_tar,
+    generate_operation_id,
+    report_findings,
+    send_request,
+    start_server_thread,
+    wait_until,
+)
 from _log import IS_CONTROL, LogDeployment, kill_node, require_setup
 
 USES_CEPH = "--ceph" in sys.argv
@@ -78,7 +85,7 @@ class DelayingProxy(http.server.ThreadingHTTPServer):
         self.endpoint, self.url = endpoint, f"http://127.0.0.1:{self.server_port}"
         self.is_holding = self.is_dropping = False
         self.held_requests, self.delayed_requests, self.lock = {}, [], threading.Lock()
-        threading.Thread(target=self.serve_forever, daemon=True).start()
+        start_server_thread(self)
 
     def handle_error(self, *_):
         pass  # A killed node resets its connections.

@@ -18,7 +18,7 @@ import time
 from urllib.parse import urlsplit
 
 from _clients import IS_CONTROL, deedstore, fail_setup
-from _deployment import Deployment, report_findings
+from _deployment import Deployment, report_findings, start_server_thread
 
 USES_LIFECYCLE_RULE = "--lifecycle" in sys.argv
 WRITER_COUNT = 16
@@ -66,7 +66,7 @@ def start_store_proxy(store_url, is_triggered):
             """The node abandons hedged requests."""
 
     server = Server(("127.0.0.1", 0), Handler)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
+    start_server_thread(server)
     return f"http://127.0.0.1:{server.server_port}"
 
 
