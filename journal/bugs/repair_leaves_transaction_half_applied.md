@@ -36,6 +36,7 @@ The repair now moves those copies back if it can prove that this duplicates no r
 | Is the other share really lost, and not in a checkpoint? | The damaged shard's partner link from before its first lost record is older than the transaction. |
 | Has a remaining part of that shard got the rows? | A merge binds its output before it removes its sources. So either an intact record removes a part of the lost range, or the output lies between two losses. Both prevent the undo. |
 | Has a lost record moved the rows elsewhere? | That would be another divided transaction, with a share that binds a part. The partner numbers show that the repair has seen all of them. |
+| Has a clone or a snapshot copied the rows? | [No later record binds their extents, and the table has no later part.](repair_undo_binds_part_beside_its_clone.md) |
 | Is the name still free in the intact table? | The undo is a transaction with the drop fence of a restore (S101). |
 
 The undo follows the discard, since the lost objects can be restored until then. A repair that crashes between the two leaves the copies.

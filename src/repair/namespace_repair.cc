@@ -448,7 +448,7 @@ class NamespaceRepair {
         co_await CopyRemovedParts(context_, removed_parts_, progress_.discarded_losses));
     DEED_CO_RETURN_IF_ERROR(co_await ExecuteMoves(std::move(moves)));
     // Until the discard, the lost objects can return, and an undo would then duplicate the parts.
-    co_return co_await UndoTries(context_, undoable_try_ids_, removed_parts_);
+    co_return co_await UndoTries(context_, directory_, undoable_try_ids_, removed_parts_);
   }
 
   // A node of 0.3.0 may have sealed a gap. Its namespaces are then readable, without the later

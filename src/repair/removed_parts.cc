@@ -257,7 +257,8 @@ Task<Result<std::vector<UnboundPart>>> FindRemovedParts(FsckContext& context,
                .part = SerializePart(part),
                .try_id = change.try_id(),
                .shard_number = GetShardNumber(change.namespace_name()),
-               .position = change.last_index()});
+               .position = change.last_index(),
+               .time_ms = change.transaction_time_ms()});
         }
       }
     }

@@ -22,6 +22,7 @@ struct UnboundPart {
   uint64_t try_id = 0;
   uint32_t shard_number = 0;
   uint64_t position = 0;
+  uint64_t time_ms = 0;  // Of the transaction.
 };
 
 // Returns the name of the part's copy in kLostNamespace.

@@ -10,9 +10,10 @@ namespace deed {
 
 // Moves the copies of the `parts` that the tries with `try_ids` have removed from kLostNamespace
 // back to their names, in one transaction for each try. It leaves the copies of a try if one is
-// missing or had a TTL, if a name is bound again, or if their namespace has since had a drop of
-// such a name, new properties, a split, a join or a transfer.
-Task<Status> UndoTries(RepairContext& context, const std::set<uint64_t>& try_ids,
-                       const std::vector<UnboundPart>& parts);
+// missing or had a TTL, or if a later record binds one of their extents in any namespace. It also
+// leaves them if their namespace is split, has a later part, or has since had a drop of such a
+// name, new properties, a split, a join or a transfer.
+Task<Status> UndoTries(RepairContext& context, TermDirectory& directory,
+                       const std::set<uint64_t>& try_ids, const std::vector<UnboundPart>& parts);
 
 }  // namespace deed

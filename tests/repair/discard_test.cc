@@ -123,6 +123,56 @@ TEST(DiscardUndoTest, UndoesNoRenameOnWhichALaterChangeDepends) {
   }
 }
 
+// The lost records of "staging" have the arrival of the part and its removal. The copy between them
+// has no record there.
+TEST(DiscardUndoTest, UndoesNoRenameWhosePartHasASurvivingCopy) {
+  struct CopyCase {
+    std::vector<Mutation> mutations;
+    bool is_merged = false;  // In "staging" before the copy, so that its extents differ.
+  };
+  const std::vector<CopyCase> cases = {
+      {{Clone{"staging", "part", "copy", "events"}}},
+      {{Clone{"staging", "part", "copy", "events"}}, true},
+      {{Clone{"staging", "part", "copy", "archive"}}},
+      {{Clone{.namespace_name = "staging",
+              .name = "part",
+              .to_name = "copy",
+              .to_namespace = "archive",
+              .remove_paths = {"empty"}}}},
+      {{Snapshot{"staging", "archive"}}},
+      {{Concatenate{"staging", {{"part"}, {"earlier"}}, "copy", "events"}}},
+      {{Rename{"staging", "part", "copy", "archive"}}},
+      {{Clone{"staging", "part", "copy", "events"}, Rename{"events", "copy", "copy", "archive"}}}};
+  for (size_t index = 0; index < cases.size(); ++index) {
+    SCOPED_TRACE(index);
+    DiscardCluster pool;
+    sim::SimNode& events = pool.cluster.StartNode("events");
+    sim::SimNode& staging = pool.cluster.StartNode("staging");
+    ASSERT_THAT(ExpectOutcome(events.Run(events.Publish({"events", "part", {}}, pool.small_files))),
+                IsCommitted());
+    ASSERT_THAT(Publish(staging, "staging", "earlier"), IsCommitted());
+    const std::vector<std::string> keys = pool.RecordSegments(staging, [&] {
+      EXPECT_THAT(Commit(events, {{Rename{"events", "part", "part", "staging"}}}), IsCommitted());
+      if (cases[index].is_merged) {
+        EXPECT_THAT(
+            Commit(staging, {{Remove{"staging", "part"}, CreatePut(staging, "staging", "part")}}),
+            IsCommitted());
+      }
+      for (const Mutation& mutation : cases[index].mutations) {
+        EXPECT_THAT(Commit(events, {{mutation}}), IsCommitted());
+      }
+      return Commit(staging, {{Drop{"staging", "part", true}}});
+    });
+    ASSERT_THAT(Publish(staging, "staging", "later"), IsCommitted());
+    pool.cluster.CrashNode(events);
+    pool.cluster.CrashNode(staging);
+    pool.DeleteObjects(keys);
+    pool.Repair(kDiscard);
+    EXPECT_THAT(pool.ListStoredNames("events"), ::testing::Not(::testing::Contains("part")));
+    EXPECT_THAT(pool.ListStoredNames(kLostNamespace), ElementsAre(StartsWith("events/part/")));
+  }
+}
+
 TEST_F(DiscardTest, CopiesAPartWithTheLongestName) {
   LoseRename("source", "target", small_files, std::string(kMaxPartNameBytes, 'n'));
   Repair(kDiscard);
