@@ -6,6 +6,6 @@
 
 **Cause.** The gateway returned `x-amz-meta-md5chksum` to every client, and stored it as ordinary metadata when it came back.
 
-**Fix.** Only rclone gets that header. In rclone's copy, the digest that names its content replaces it.
+**Fix.** Only rclone gets that header. A copy stores the header that rclone sends back, so a read hides one that equals the stored digest, which names its content.
 
 **Tests.** `test_digest_for_rclone_applies_only_to_its_content` in tests/e2e/test_gateway_buckets.py.

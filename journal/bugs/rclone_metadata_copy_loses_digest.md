@@ -6,6 +6,8 @@
 
 **Cause.** The directive `REPLACE` replaced all attributes, also the stored digest.
 
-**Fix.** For rclone's copies, the gateway resolves the source and keeps its digest, which costs one more read. Doing so for every client was rejected: a retry with an invocation id would have other mutations once the source has changed. So a replacement of the metadata by another client still ends the digest, like any write of that client.
+**Fix.** The leader keeps the digest of the source in each copy of the gateway (`kept_attribute_key`).
+
+**Failed attempt.** The gateway read the digest from the source, which [changed the answer of a retry](rclone_copy_retry_fails_after_source_change.md).
 
 **Tests.** `test_digest_for_rclone_applies_only_to_its_content` in tests/e2e/test_gateway_buckets.py.

@@ -35,6 +35,32 @@ std::string EncodeAttributes(const pb::Mutation& mutation) {
   return bytes;
 }
 
+// Returns the attributes of `clone`, and that of `source` with `kept_key` if they leave room for
+// it.
+std::string EncodeClonedAttributes(const pb::Mutation& clone, const PartFields& source,
+                                   const std::string& kept_key) {
+  pb::Part original;
+  if (kept_key.empty() || !original.ParseFromArray(source.attributes.data(),
+                                                   static_cast<int>(source.attributes.size()))) {
+    return EncodeAttributes(clone);
+  }
+  const auto kept = std::ranges::find(original.attributes(), kept_key, &pb::Attribute::key);
+  const auto next = std::ranges::lower_bound(clone.attributes(), kept_key, {}, &pb::Attribute::key);
+  if (kept == original.attributes().end() ||
+      (next != clone.attributes().end() && next->key() == kept_key)) {
+    return EncodeAttributes(clone);
+  }
+  pb::Mutation merged;
+  merged.mutable_attributes()->Add(clone.attributes().begin(), next);
+  *merged.add_attributes() = *kept;
+  merged.mutable_attributes()->Add(next, clone.attributes().end());
+  size_t size_bytes = 0;
+  for (const pb::Attribute& attribute : merged.attributes()) {
+    size_bytes += attribute.key().size() + attribute.value().size();
+  }
+  return EncodeAttributes(size_bytes <= kMaxAttributeBytes ? merged : clone);
+}
+
 Refusal RefuseForMemory() {
   return {pb::Receipt::INVALID_MANIFEST,
           "the manifests need more memory than the memory-limit of the leader permits; raise that "
@@ -310,8 +336,10 @@ class Planner {
       return refusal;
     }
     const PartFields fields = GetFieldsForCopy(source, span_buffer_);
-    const std::string attributes = mutation.replaces_attributes() ? EncodeAttributes(mutation)
-                                                                  : std::string(fields.attributes);
+    const std::string attributes =
+        mutation.replaces_attributes()
+            ? EncodeClonedAttributes(mutation, fields, operation_.kept_attribute_key())
+            : std::string(fields.attributes);
     const uint64_t ttl_ms = mutation.type() == pb::Mutation::CLONE && operation_.clears_clone_ttls()
                                 ? 0
                                 : fields.ttl_ms;

@@ -298,9 +298,7 @@ Task<Result<S3Object>> PoolBackend::GetObject(const S3Request& request,
       co_await transfers_.FindTransfer(client, request.bucket, {&part->info, 1}));
   object.info.modified_time_ms = transfer.GetModifiedTimeMs(part->info);
   object.info.metadata = DecodeMetadata(part->attributes);
-  if (IsRcloneRequest(request.exchange.GetRequest().headers)) {
-    AppendRcloneMetadata(*part, object.info.metadata);
-  }
+  ApplyRcloneChecksum(request.exchange.GetRequest().headers, *part, object.info.metadata);
   object.checksums = GetChecksums(*part);
   const bool is_guessed = stream != nullptr && guess->info.version == part->info.version;
   service_.runtime().Count<"gateway.speculative_reads">(is_guessed ? 1 : 0);
@@ -317,13 +315,6 @@ Task<Result<S3ObjectInfo>> PoolBackend::CopyObject(const S3Request& request, S3C
               .to_namespace = request.bucket,
               .overwrite = !condition.requires_absence,
               .attributes = metadata.transform(EncodeMetadata)};
-  if (clone.attributes && IsRcloneRequest(request.exchange.GetRequest().headers)) {
-    DEED_CO_ASSIGN_OR_RETURN(const auto original,
-                             co_await GetClient(request).FindPart(source.bucket, source.key));
-    if (original) {  // The digest names its content, so it need not be that of the copied version.
-      KeepRcloneChecksum(*original, *clone.attributes);
-    }
-  }
   if (source.if_match) {
     clone.if_version = GetCodec(source.bucket).ParseVersion(*source.if_match);
   }

@@ -294,7 +294,9 @@ Task<Result<Outcome>> PoolClient::CommitForCaller(Transaction transaction) const
   DEED_CO_ASSIGN_OR_RETURN(Outcome outcome,
                            co_await service_.CommitForCaller(
                                std::move(transaction), caller_, UnresolvedPolicy::kAbort, trace_,
-                               {.clears_clone_ttls = true, .requires_undeleted_sources = true}));
+                               {.clears_clone_ttls = true,
+                                .requires_undeleted_sources = true,
+                                .kept_attribute_key = kRcloneChecksumName}));
   // An operator has deleted one of them, which says nothing about the request.
   if (outcome.reason == Reason::kNotFound && outcome.mutation_index &&
       state_namespaces.contains(*outcome.mutation_index)) {

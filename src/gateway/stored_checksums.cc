@@ -12,11 +12,14 @@ namespace deed {
 namespace {
 
 constexpr size_t kManifestPrefixBytes = 16;
-constexpr const char* kRcloneChecksumName = "x-amz-checksum-rclone-md5";  // No S3 algorithm.
 constexpr const char* kRcloneMetadataName = "x-amz-meta-md5chksum";
 
 std::string FormatSuffix(std::string_view manifest_id) {
   return fmt::format("@{}", manifest_id.substr(0, kManifestPrefixBytes));
+}
+
+bool IsRcloneRequest(const HttpHeaders& request_headers) {
+  return FindHeader(request_headers, "User-Agent").value_or("").starts_with("rclone/");
 }
 
 }  // namespace
@@ -41,37 +44,28 @@ HttpHeaders GetChecksums(const Part& object) {
   return checksums;
 }
 
-bool IsRcloneRequest(const HttpHeaders& request_headers) {
-  return FindHeader(request_headers, "User-Agent").value_or("").starts_with("rclone/");
-}
-
 void AppendRcloneChecksum(const HttpHeaders& request_headers, HttpHeaders& checksums) {
   const std::optional<std::string_view> digest = FindHeader(request_headers, "Content-MD5");
-  if (digest && IsRcloneRequest(request_headers)) {
+  if (digest && IsRcloneRequest(request_headers) &&
+      !FindHeader(request_headers, kRcloneMetadataName)) {
     checksums.emplace_back(kRcloneChecksumName, *digest);
   }
 }
 
-void AppendRcloneMetadata(const Part& object, HttpHeaders& metadata) {
+void ApplyRcloneChecksum(const HttpHeaders& request_headers, const Part& object,
+                         HttpHeaders& metadata) {
   const auto entry = object.attributes.find(kRcloneChecksumName);
-  if (entry == object.attributes.end() || FindHeader(metadata, kRcloneMetadataName)) {
+  if (entry == object.attributes.end()) {
     return;
   }
   const std::string& value = entry->second;
+  std::erase_if(metadata, [&](const auto& header) {
+    return header.first == kRcloneMetadataName && value.starts_with(header.second + '@');
+  });
   const std::string suffix = FormatSuffix(object.info.manifest_id);
-  if (value.ends_with(suffix) && std::ranges::all_of(value, absl::ascii_isgraph)) {
+  if (IsRcloneRequest(request_headers) && !FindHeader(metadata, kRcloneMetadataName) &&
+      value.ends_with(suffix) && std::ranges::all_of(value, absl::ascii_isgraph)) {
     metadata.emplace_back(kRcloneMetadataName, value.substr(0, value.size() - suffix.size()));
-  }
-}
-
-void KeepRcloneChecksum(const Part& source, Attributes& attributes) {
-  if (const auto entry = source.attributes.find(kRcloneChecksumName);
-      entry != source.attributes.end()) {
-    attributes.insert(*entry);
-    if (const auto header = attributes.find(kRcloneMetadataName);
-        header != attributes.end() && entry->second.starts_with(header->second + '@')) {
-      attributes.erase(header);
-    }
   }
 }
 

@@ -21,12 +21,12 @@ HttpHeaders GetChecksums(const Part& object);
 // It sends that header only with a multipart upload. So the Content-MD5 of its PutObject is stored
 // like a checksum, and returned in that header. Only rclone gets it, since other clients may write
 // the metadata back with other content.
-bool IsRcloneRequest(const HttpHeaders& request_headers);
+inline constexpr const char* kRcloneChecksumName = "x-amz-checksum-rclone-md5";  // No S3 algorithm.
 void AppendRcloneChecksum(const HttpHeaders& request_headers, HttpHeaders& checksums);
-void AppendRcloneMetadata(const Part& object, HttpHeaders& metadata);
-// Adds the stored digest of `source` to the new `attributes` of its copy, in place of the header
-// that rclone has got for it.
-void KeepRcloneChecksum(const Part& source, Attributes& attributes);
+// Adds that header to the `metadata` of `object`. First removes one that repeats the stored digest,
+// because rclone sends it back in a copy, and it does not name the content for which it holds.
+void ApplyRcloneChecksum(const HttpHeaders& request_headers, const Part& object,
+                         HttpHeaders& metadata);
 
 // Two writes with equal content and metadata are identical, whichever checksums they state.
 Attributes RemoveChecksums(Attributes attributes);

@@ -297,6 +297,7 @@ Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller,
   encoded.trace = trace;
   encoded.operation.set_clears_clone_ttls(options.clears_clone_ttls);
   encoded.operation.set_requires_undeleted_sources(options.requires_undeleted_sources);
+  encoded.operation.set_kept_attribute_key(options.kept_attribute_key);
   SetUploadIdDigests(options.upload_ids, encoded.operation);
   if (!transaction.principal.empty()) {
     DEED_CO_RETURN_IF_ERROR(ValidateName("principal", transaction.principal, kMaxPrincipalBytes));

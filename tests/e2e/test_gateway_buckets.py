@@ -290,6 +290,22 @@ def test_digest_for_rclone_applies_only_to_its_content(cluster, bucket, replaced
     assert (response.body, response.headers.get("x-amz-meta-md5chksum")) == (b"2", None)
 
 
+@pytest.mark.parametrize("method", ["PUT", "DELETE"])
+def test_retried_copy_of_rclone_keeps_its_answer_and_its_digest(cluster, bucket, method):
+    rclone = {"User-Agent": "rclone/v1.73"}
+    target = BucketClient(cluster, cluster.nodes[2], bucket.bucket + "-other")
+    bucket.put("source", b"1", {"Content-MD5": RCLONE_DIGEST} | rclone)
+    copy = {"x-amz-copy-source": f"/{bucket.bucket}/source", "x-amz-meta-mtime": "1"}
+    copy |= {"x-amz-metadata-directive": "REPLACE"} | rclone
+    first_try, second_try = (headers | copy for headers in create_tries())
+    first = target.request("PUT", "copy", headers=first_try).expect(200)
+    assert bucket.request(method, "source").status in (200, 204)
+    retry = target.request("PUT", "copy", headers=second_try).expect(200)
+    assert find_texts(retry, "ETag") == find_texts(first, "ETag")
+    headers = target.request("HEAD", "copy", headers=rclone).headers
+    assert (headers["x-amz-meta-md5chksum"], headers["x-amz-meta-mtime"]) == (RCLONE_DIGEST, "1")
+
+
 @pytest.mark.parametrize("agent", ["Botocore/1.40", "aws-sdk-cpp/1.11.833"])
 def test_refused_delete_spares_the_successor_of_its_bucket(cluster, bucket, agent):
     first_try, second_try = (headers | {"User-Agent": agent} for headers in create_tries())
