@@ -440,27 +440,38 @@ TEST_F(ErasureTest, FinishesWhileAPartOfAnOldPackIsCloned) {
 
 TEST_F(ErasureTest, FinishesWhileAPartIsRenamedFasterThanItIsCopied) {
   cluster_.default_config().tuning.placement.min_tenure = 60min;  // The logs are not merged.
-  sim::SimNode& node = cluster_.StartNode("node");
-  sim::SimNode& target = cluster_.StartNode("target");
-  ASSERT_TRUE(target.Run(target.Publish({"target", "part", {}}, {{"data", "live"}})).ok());
-  PublishBesideRemovedPart(node);
-  for (sim::SimNode* leader : {&node, &target}) {
-    leader->store().SetInterceptor([](const sim::StoreEvent& event) -> Duration {
-      return !event.is_reply && event.key.starts_with("packs/") ? 3s : 0s;
+  const std::vector<std::string> tables = {"table", "t1", "t2", "t3", "t4", "t5", "t6", "t7"};
+  std::vector<sim::SimNode*> leaders;
+  std::vector<TimePoint> copy_end_times(tables.size());
+  for (size_t index = 0; index < tables.size(); ++index) {
+    sim::SimNode& leader = *leaders.emplace_back(&cluster_.StartNode(tables[index]));
+    ASSERT_TRUE(leader.Run(leader.Publish({tables[index], "own", {}}, MakeBlobFiles("live"))).ok());
+    leader.store().SetInterceptor([&, index](const sim::StoreEvent& event) -> Duration {
+      if (event.is_reply || event.method != StoreMethod::kPut || !event.key.starts_with("packs/")) {
+        return 0s;
+      }
+      copy_end_times[index] = cluster_.scheduler().GetTime() + 3s;
+      return 3s;
     });
   }
-  const auto report = StartErasure(node, /*retention=*/0s, /*timeout=*/2min);
-  std::string source_name = "table";
-  std::string target_name = "target";
-  // The part returns under another name, so no copy that began earlier finds it.
-  int index = 0;
-  for (std::string name = "kept"; !report.IsReady(); std::swap(source_name, target_name)) {
-    const std::string new_name = fmt::format("kept-{}", ++index);
-    Commit(node, Rename{source_name, std::exchange(name, new_name), new_name, target_name});
+  PublishBesideRemovedPart(*leaders[0]);
+  const auto report = StartErasure(*leaders[0], /*retention=*/0s, /*timeout=*/2min);
+  // The part leaves each leader that starts to copy it.
+  size_t owner_index = 0;
+  while (!report.IsReady()) {
+    RunFor(50ms);
+    if (copy_end_times[owner_index] > cluster_.scheduler().GetTime()) {
+      const size_t next_index = (owner_index + 1) % tables.size();
+      Commit(*leaders[0], Rename{tables[owner_index], "kept", "kept", tables[next_index]});
+      owner_index = next_index;
+    }
+  }
+  for (sim::SimNode* leader : leaders) {
+    leader->store().SetInterceptor(nullptr);
   }
   EXPECT_EQ(report.Get().status().message(), "");
   EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
-  ExpectFiles(node, fmt::format("kept-{}", index), {{"data", "live"}}, source_name);
+  ExpectFiles(*leaders[0], "kept", {{"data", "live"}}, tables[owner_index]);
 }
 
 TEST_F(ErasureTest, TimeoutNamesTheServerThatHasNotJoinedARound) {
