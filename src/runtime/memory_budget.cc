@@ -271,7 +271,8 @@ Task<Status> MemoryReservation::Resize(Runtime& runtime, MemoryClass memory_clas
   }
   const Share share = ClassifyShare(memory_class, size);
   MemoryBudget& budget = *account_->budget;
-  if (const uint64_t max_bytes = budget.GetMaxReservationBytes(share.memory_class);
+  if (const uint64_t max_bytes = budget.GetMaxReservationBytes(share.memory_class) -
+                                 std::min(held_overdraft_bytes_, budget.max_overdraft_bytes_);
       size > max_bytes) {
     co_return MakeError(
         StatusCode::kTooLarge,
@@ -285,6 +286,11 @@ Task<Status> MemoryReservation::Resize(Runtime& runtime, MemoryClass memory_clas
   }
   RecordShare(share);
   co_return Status();
+}
+
+uint64_t MemoryReservation::GetOverdraftBytes() const {
+  const uint64_t class_bytes = account_->budget->GetState(share_.memory_class).max_class_bytes;
+  return share_.size - std::min(share_.size, class_bytes);
 }
 
 Status MemoryReservation::ReportRefusal(uint64_t size) const {

@@ -159,6 +159,12 @@ class MemoryReservation {
   Task<Status> Resize(Runtime& runtime, MemoryClass memory_class, uint64_t size,
                       TimePoint deadline);
 
+  // Returns the bytes by which this alone exceeds the limit of its class.
+  uint64_t GetOverdraftBytes() const;
+  // States the overdraft that the other reservations of the request keep while this one waits.
+  // Resize then fails with kTooLarge instead of waiting for it.
+  void SetHeldOverdraft(uint64_t size) { held_overdraft_bytes_ = size; }
+
   // Returns the error for a request that fails because `size` bytes are not available.
   Status ReportRefusal(uint64_t size) const;
 
@@ -177,6 +183,7 @@ class MemoryReservation {
 
   std::shared_ptr<MemoryAccount> account_;
   Share share_;
+  uint64_t held_overdraft_bytes_ = 0;  // A move does not pass it on.
 };
 
 }  // namespace deed

@@ -156,6 +156,19 @@ void AccessPolicy::RetainCommonCredentials(const AccessPolicy& other) {
 }
 
 void AccessPolicy::UpdateScopes(const AccessPolicy& other) {
+  // A name that has another secret there is revoked, whichever entry now has its secret.
+  std::set<std::string_view> token_names;
+  for (const auto& [digest, scope] : other.scopes_by_digest_) {
+    token_names.insert(scope->name);
+  }
+  std::erase_if(scopes_by_digest_, [&](const auto& entry) {
+    return token_names.contains(entry.second->name) &&
+           other.FindEqualToken(entry.first, *entry.second) == nullptr;
+  });
+  std::erase_if(gateway_keys_, [&](const auto& entry) {
+    return other.FindGatewayKey(entry.first) != nullptr &&
+           other.FindEqualKey(entry.second) == nullptr;
+  });
   for (auto& [digest, scope] : scopes_by_digest_) {
     if (ScopePointer new_scope = other.FindEqualToken(digest, *scope)) {
       scope = std::move(new_scope);

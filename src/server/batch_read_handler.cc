@@ -203,9 +203,12 @@ Task<Status> HandleBatchRead(ApiRequest& request) {
                            co_await ReceiveBatchRead(request, request_memory));
   DEED_CO_RETURN_IF_ERROR(
       request.GetCurrentScope()->Check(Permission::kRead, request.namespace_name));
+  request.memory.SetHeldOverdraft(request_memory.GetOverdraftBytes());
   BatchReadResolver resolver(request, *read);
   DEED_CO_ASSIGN_OR_RETURN(std::vector<VersionRanges> parts, co_await resolver.ResolveParts());
   MemoryReservation content_memory(request.memory.account());
+  content_memory.SetHeldOverdraft(request_memory.GetOverdraftBytes() +
+                                  request.memory.GetOverdraftBytes());
   DEED_CO_ASSIGN_OR_RETURN(std::vector<std::string> contents,
                            co_await request.context.service.ReadParts(
                                std::move(parts), content_memory, request.GetDeadline()));

@@ -129,10 +129,12 @@ def test_failed_reload_still_revokes(scoped, error):
     )
 
 
-def test_failed_reload_revokes_a_renamed_entry(scoped):
+@pytest.mark.parametrize("rotated_entries", [{}, {"old": WRITER}])
+def test_failed_reload_revokes_a_renamed_entry(scoped, rotated_entries):
     scoped.load_entries({"old": WRITER, "kept": WRITER})
-    scoped.write_entries({"new": READER, "kept": WRITER})
-    text = scoped.access_path.read_text().replace("secret-of-new", "secret-of-old")
+    scoped.write_entries({"new": READER, "kept": WRITER} | rotated_entries)
+    text = scoped.access_path.read_text().replace("secret-of-old", "rotated-secret")
+    text = text.replace("secret-of-new", "secret-of-old")
     scoped.access_path.write_text(text + '\n[tokens.other]\nsecret = "other"\nwrit = [""]')
     reload_node(scoped.admin, "api.failed_reloads")
     TokenClient(scoped.node, "old").publish("t", "part", {"f": b"1"}).expect(401)

@@ -169,6 +169,17 @@ def test_concurrent_batch_reads_wait_for_their_memory(start_cluster, tmp_path):
         assert read_peak_resident_bytes(node) <= 256 * MIB
 
 
+@pytest.mark.parametrize(("part_count", "range_count"), [(60_000, 1), (10_000, 10)])
+def test_batch_read_does_not_wait_for_its_own_memory(
+    start_cluster, tmp_path, part_count, range_count
+):
+    cluster = start_cluster(1, "--in-memory")
+    read = {"ranges": [{"path": "f"}] * range_count, "parts": [{"name": "part"}] * part_count}
+    with run_extra_node(cluster, tmp_path, "limited", "--memory-limit", "256MiB") as node:
+        node.publish("t", "part", {"f": os.urandom(400)}).expect(200)
+        node.request("POST", format_path("t", "reads"), read, timeout_ms=100_000).expect(413)
+
+
 def test_batch_reads_with_more_extents_than_expected_succeed(start_cluster, tmp_path):
     cluster = start_cluster(1, "--in-memory")
     read = {"ranges": [{"path": "f", "length": 1}], "parts": [{"name": "part"}] * 1000}
