@@ -3,8 +3,8 @@
 table to a server" (docs/tables.md, Empty parts and TTLs).
 
 A healthy server runs with default settings. `deed publish --ttl-ms 2000` creates a marker, and the
-same command is repeated every second until it commits again. With --control, the commands go through
-the server with --node. --no-gc starts the server with that option.
+same command is repeated every second until it commits again. With --control, the commands go
+through the server with --node. --no-gc starts the server with that option.
 """
 
 import sys
