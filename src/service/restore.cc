@@ -212,7 +212,8 @@ class Restorer {
       DEED_CO_ASSIGN_OR_RETURN(sequence_offset_,
                                co_await FindSequenceOffset(ListSource(request_.start_after),
                                                            {runtime_, core_, request_.to_namespace,
-                                                            all_parts, request_.timeout}));
+                                                            all_parts, request_.timeout},
+                                                           record_.FindEarlierRestart()));
     }
     record_.set_sequence_offset(sequence_offset_.value_or(0));
     co_return Status();
@@ -328,6 +329,7 @@ class Restorer {
     std::vector<ExistingPart> pairs;
     std::vector<std::string> unrecorded_names;
     bool has_restarted_part = false;
+    restart_offsets_.clear();
     for (size_t index = 0; index < page.size(); ++index) {
       const PartInfo& part = page[index];
       DEED_CO_ASSIGN_OR_RETURN(const PartInfo* existing, co_await target.SeekTo(part.name));
@@ -346,10 +348,13 @@ class Restorer {
         parts.push_back({part});
         has_restarted_part = has_restarted_part || restart != nullptr;
         // A drop ends a restart too, and may have put another table in the target (S101).
-        if (!record_.run().restarts() &&
-            (restart == nullptr || dropped.IsDroppedSince(restart->start_fence(), part))) {
+        const bool continues_restart =
+            restart != nullptr && !dropped.IsDroppedSince(restart->start_fence(), part);
+        if (!record_.run().restarts() && !continues_restart) {
           unrecorded_names.push_back(part.name);
         }
+        restart_offsets_.push_back(continues_restart ? std::optional(restart->sequence_offset())
+                                                     : std::nullopt);
       } else if (record_.run().requires_processed_names()) {
         co_return MakeRemovedError(part.name);
       }
@@ -450,13 +455,15 @@ class Restorer {
       transaction.mutations.emplace_back(*properties.mutation);
     }
     const size_t first_index = transaction.mutations.size();
-    for (const AbsentPart& part : parts.first(count)) {
-      transaction.mutations.push_back(
-          copier_.CreateMutation(part, record_.run().sequence_offset()));
+    uint64_t max_sequence = 0;
+    for (size_t index = 0; index < count; ++index) {
+      const uint64_t offset = restart_offsets_.at(index).value_or(record_.run().sequence_offset());
+      transaction.mutations.push_back(copier_.CreateMutation(parts[index], offset));
+      max_sequence = std::max(max_sequence, GetMaxSourceSequence(record_.run()) + offset);
     }
     pb::DropFence fence = drops_.fence;
     fence.set_properties_version(properties.version);
-    fence.set_max_copied_sequence(count == 0 ? 0 : GetMaxRestoredSequence(record_.run()));
+    fence.set_max_copied_sequence(max_sequence);
     fence.set_restored_state_digest(record_.run().undoes_drop() ? 0 : record_.ComputeStateDigest());
     fence.set_restore_record_id(record_.ComputeId());
     fence.set_excludes_other_restores(needs_proof_);
@@ -556,6 +563,8 @@ class Restorer {
   pb::DropFence start_fence_;                     // Its positions at the start of this request.
   std::optional<std::pair<Backoff, TimePoint>> conflicts_;  // Those since the last progress.
   std::optional<uint64_t> sequence_offset_;                 // For a new run.
+  // For each selected part, the sequence offset of the unfinished restart that covers it, if any.
+  std::vector<std::optional<uint64_t>> restart_offsets_;
   RestoreReport report_;
   std::string last_name_ = request_.start_after;  // Of the parts that `report_` counts.
   bool is_complete_ = false;

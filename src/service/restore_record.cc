@@ -378,6 +378,14 @@ Task<Result<std::optional<std::string>>> RestoreRecord::StartTargetCheck() {
   co_return std::optional(std::move(min_name));
 }
 
+const pb::RestoreRun* RestoreRecord::FindEarlierRestart() const {
+  const auto stored = std::ranges::find_if(runs_, [&](const StoredRun& other) {
+    return other.name != run_name_ && other.run.restarts() && other.run.part_count() > 0 &&
+           HaveSameState(other.run, run_);
+  });
+  return stored == runs_.end() ? nullptr : &stored->run;
+}
+
 uint64_t RestoreRecord::ComputeStateDigest() const {
   return ComputeNameDigest(fmt::format("{}:{}{}", run_.source_namespace().size(),
                                        run_.source_namespace(),

@@ -85,6 +85,9 @@ class RestoreRecord {
   // For the registration and the next transaction. Required after each SelectRun.
   void set_undoes_drop(bool undoes_drop) { run_.set_undoes_drop(undoes_drop); }
 
+  // Returns the latest other restart of this state that has processed a part, or null. It is valid
+  // until the next Load.
+  const pb::RestoreRun* FindEarlierRestart() const;
   // For a run that has processed no part. Required after each SelectRun.
   void set_sequence_offset(uint64_t offset) { run_.set_sequence_offset(offset); }
 

@@ -15,16 +15,17 @@ constexpr uint64_t kSequenceGap = uint64_t{1} << 32;
 
 }  // namespace
 
-uint64_t GetMaxRestoredSequence(const pb::RestoreRun& run) {
+uint64_t GetMaxSourceSequence(const pb::RestoreRun& run) {
   uint64_t max_index = 0;  // No sequence exceeds the version index of its part.
   for (const pb::RevisionToken::Shard& shard : run.revision().shards()) {
     max_index = std::max(max_index, shard.position().index());
   }
   // The revision may be from the caller, and the listing of a prefix does not check all shards.
-  return std::min(max_index, kMaxHttpSequence) + run.sequence_offset();
+  return std::min(max_index, kMaxHttpSequence);
 }
 
-Task<Result<uint64_t>> FindSequenceOffset(PartIterator source, PartIterator target) {
+Task<Result<uint64_t>> FindSequenceOffset(PartIterator source, PartIterator target,
+                                          const pb::RestoreRun* earlier_restart) {
   const std::hash<std::string> hash_name;
   std::vector<std::pair<uint64_t, size_t>> used;  // Each sequence, and the hash of its name.
   while (target.has_more_pages()) {
@@ -34,11 +35,21 @@ Task<Result<uint64_t>> FindSequenceOffset(PartIterator source, PartIterator targ
     }
   }
   std::ranges::sort(used);
+  uint64_t offset = 0;
+  if (earlier_restart != nullptr) {
+    const uint64_t earlier_offset = earlier_restart->sequence_offset();
+    const auto entry = std::ranges::upper_bound(used, std::pair(earlier_offset, SIZE_MAX));
+    if (entry != used.end() &&
+        entry->first <= earlier_offset + GetMaxSourceSequence(*earlier_restart)) {
+      offset = earlier_offset;
+    }
+  }
   const auto is_repeated = [&](const PartInfo& part) {
+    const uint64_t sequence = part.sequence + offset;
     const auto entries =
-        std::ranges::equal_range(used, part.sequence, {}, &std::pair<uint64_t, size_t>::first);
+        std::ranges::equal_range(used, sequence, {}, &std::pair<uint64_t, size_t>::first);
     return !entries.empty() &&
-           !std::ranges::binary_search(entries, std::pair(part.sequence, hash_name(part.name)));
+           !std::ranges::binary_search(entries, std::pair(sequence, hash_name(part.name)));
   };
   while (!used.empty() && source.has_more_pages()) {
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await source.TakePage());
@@ -46,7 +57,7 @@ Task<Result<uint64_t>> FindSequenceOffset(PartIterator source, PartIterator targ
       co_return used.back().first + kSequenceGap;
     }
   }
-  co_return 0;
+  co_return offset;
 }
 
 }  // namespace deed

@@ -8,11 +8,13 @@
 
 namespace deed {
 
-// Returns an upper bound of the sequences that `run` states.
-uint64_t GetMaxRestoredSequence(const pb::RestoreRun& run);
+// Returns an upper bound of the sequences in the state of `run`.
+uint64_t GetMaxSourceSequence(const pb::RestoreRun& run);
 
-// Returns 0 unless a part of `source` has the sequence of another name in `target`. Otherwise
-// returns an offset that lifts all sequences of `source` above those of `target`.
-Task<Result<uint64_t>> FindSequenceOffset(PartIterator source, PartIterator target);
+// Returns the offset of `earlier_restart`, which may be null, if `target` has a sequence in its
+// range, and otherwise 0. If a part of `source` would then get the sequence of another name in
+// `target`, returns an offset that lifts all sequences of `source` above those of `target`.
+Task<Result<uint64_t>> FindSequenceOffset(PartIterator source, PartIterator target,
+                                          const pb::RestoreRun* earlier_restart);
 
 }  // namespace deed

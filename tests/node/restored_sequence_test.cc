@@ -103,6 +103,41 @@ TEST_P(RestoredSequenceTest, ARestartLiftsItsPartsAboveOneWithTheSameSequence) {
   EXPECT_GT(InsertPart("target", "later"), target.rbegin()->second);
 }
 
+TEST_P(RestoredSequenceTest, TheRepetitionOfAnInterruptedRestartAddsItsOffset) {
+  const uint64_t used_sequence = InsertPart("target", "own", 1'000'000'000);
+  FillSource(used_sequence - 3000);  // Its last batch has the repeated one.
+  const auto source = ListSequences("source");
+  RestoreRequest request = CreateRequest("source", "target");
+  request.keeps_existing = true;
+  for (const bool restarts : {true, false, true, false}) {  // Each call is interrupted.
+    request.restarts = restarts;
+    request.call_id = node_->core().CreateOperationId();
+    request.start_after = "";
+    const size_t part_count = ListSequences("target").size();
+    while (RestoreBatch(request) && ListSequences("target").size() == part_count) {
+    }
+    EXPECT_GT(InsertPart("target", fmt::format("later{}", part_count)),
+              ListSequences("target").at("p00") + source.at("p39") - source.at("p00"));
+  }
+  const auto target = ListSequences("target");
+  ASSERT_EQ(target.size(), kPartCount + 5);
+  EXPECT_GT(target.at("p00"), used_sequence);
+  for (const auto& [name, sequence] : source) {
+    EXPECT_EQ(target.at(name) - target.at("p00"), sequence - source.at("p00")) << name;
+  }
+}
+
+TEST_P(RestoredSequenceTest, ARestartIntoAnEmptiedTargetAddsNoEarlierOffset) {
+  FillSource(InsertPart("target", "own", 1'000'000'000));
+  RestoreRequest request = CreateRequest("source", "target");
+  request.keeps_existing = request.restarts = true;
+  RestoreTable(request);
+  ASSERT_THAT(Commit(*node_, {{Drop{"target"}}}), IsCommitted());
+  request.call_id = node_->core().CreateOperationId();
+  RestoreTable(request);
+  EXPECT_EQ(ListSequences("target"), ListSequences("source"));
+}
+
 TEST_P(RestoredSequenceTest, ARestartKeepsSequencesThatNoOtherPartHas) {
   const uint64_t used_sequence = InsertPart("target", "own", 1'000'000'000);
   FillSource(used_sequence - 3001);
