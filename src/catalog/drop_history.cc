@@ -62,7 +62,10 @@ bool ViolatesDropFence(const pb::DropFence& fence, uint32_t shard_number,
       return true;
     }
   }
+  // S104: an import also excludes an undo, which has a record but no state digest.
   return timeline.move_index() > fence_index ||
+         (fence.restored_state_digest() == kImportStateDigest &&
+          timeline.restores().records().index() > fence_index) ||
          (fence.excludes_other_restores() &&
           FindOtherRestoreIndex(timeline.restores(), fence.restored_state_digest()) > fence_index);
 }

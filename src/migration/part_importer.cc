@@ -102,20 +102,8 @@ Status PartImporter::CheckAttributes() const {
 Task<Status> PartImporter::PlanProperties(std::optional<NamespaceProperties> properties) {
   is_export_ = true;
   source_properties_ = std::move(properties);
-  return FindMaxSequence();
-}
-
-// S151: a part that is written during the import must not get a sequence that it still states.
-Task<Status> PartImporter::FindMaxSequence() {
-  const auto add_part = [this](PlainPart part, Status /*error*/) -> Task<Status> {
-    max_sequence_ = std::max(max_sequence_, part.sequence);
-    co_return Status();
-  };
-  const Selection all_shares{.prefix = options_.selection.prefix, .allows_empty = true};
-  const Status status = co_await VisitSourceParts(node_.runtime(), source_, options_.part_depth,
-                                                  all_shares, options_.checks_md5, add_part);
-  // The import reports a damaged index when it gets there, after the parts before it.
-  co_return IsTransient(status.code()) ? status : Status();
+  DEED_CO_ASSIGN_OR_RETURN(sequences_, co_await PlanImportSequences(node_, source_, options_));
+  co_return Status();
 }
 
 Task<Status> PartImporter::CommitProperties() {
@@ -159,7 +147,7 @@ Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
     put.if_version = stored ? std::optional(stored->info.version) : std::nullopt;
     mutations.emplace_back(std::move(put));
     pb::DropFence put_fence = *table_.fence;
-    put_fence.set_max_copied_sequence(max_sequence_);
+    put_fence.set_max_copied_sequence(sequences_.max_sequence);
     fence = std::make_shared<const pb::DropFence>(std::move(put_fence));
   }
   if (is_skipped && !stored) {  // Its marker may be retired, and must stay so.
@@ -191,8 +179,9 @@ Task<Result<bool>> PartImporter::IsAbsentNameSkipped(const std::string& name,
         StatusCode::kPreconditionFailed,
         "the table has parts but no complete record of its imports, as after a rename, an "
         "exchange, a snapshot, a restore or an upgrade, so a merge may have replaced this one; "
-        "pass --first-import if no import under another name has bound it, or --if-removed import "
-        "to import the part in any case");
+        "pass --first-import if no import under another name has bound it, and no repair or "
+        "--restart has discarded its marker, or --if-removed import to import the part in any "
+        "case");
   }
   if (!has_marker && (!is_retired || policy == RemovedPartPolicy::kImportOnce)) {
     co_return false;
@@ -267,7 +256,8 @@ Task<Result<std::string>> PartImporter::FindDifference(const PlainPart& part,
   if (part.has_chunks && part.ttl_ms != stored.info.ttl_ms) {  // Only an export has a TTL.
     co_return fmt::format("ttl_ms {} instead of {}", stored.info.ttl_ms, part.ttl_ms);
   }
-  if (options_.overwrites && part.sequence != 0 && part.sequence != stored.info.sequence) {
+  if (options_.overwrites && part.sequence != 0 &&
+      !IsImportedSequence(stored.info.sequence, part.sequence)) {
     co_return std::string("its sequence differs");
   }
   std::vector<PlainFile> expected = DescribePlainPart(stored).files;
@@ -287,7 +277,7 @@ Task<Result<Put>> PartImporter::UploadPart(const PlainPart& part) const {
   Put put{.namespace_name = options_.namespace_name,
           .name = part.name,
           .ttl = std::chrono::milliseconds(part.ttl_ms),
-          .sequence = part.sequence};
+          .sequence = part.sequence == 0 ? 0 : part.sequence + sequences_.offset};
   if (options_.verifies) {
     const auto first_digest = std::make_shared<DigestSink>();
     const auto second_digest = std::make_shared<DigestSink>();

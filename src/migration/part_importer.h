@@ -9,6 +9,7 @@
 
 #include "migration/import.h"
 #include "migration/import_record.h"
+#include "migration/import_sequences.h"
 
 namespace deed {
 
@@ -38,7 +39,6 @@ class PartImporter {
   // Returns true if an absent name is skipped, and false if it is imported.
   Task<Result<bool>> IsAbsentNameSkipped(const std::string& name, bool has_marker) const;
   Task<Status> ReadTable();
-  Task<Status> FindMaxSequence();
   // Precedes the first marker of a part, so an import that binds none changes nothing.
   Task<Status> CommitTableMarker();
   // Fails if the parts must not be bound under the properties that were read last.
@@ -61,7 +61,7 @@ class PartImporter {
   PartPipeline& pipeline_;
   ImportRecord record_{node_, options_.namespace_name};
   bool is_export_ = false;
-  uint64_t max_sequence_ = 0;  // Of the export.
+  ImportSequences sequences_;
   std::optional<NamespaceProperties> source_properties_;
   ImportRecord::TableState table_;  // Each put has its fence.
   bool has_table_marker_ = false;

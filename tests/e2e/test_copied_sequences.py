@@ -55,6 +55,32 @@ def test_part_written_between_two_shares_of_an_import_follows_all(cluster, names
         assert list_sequences(cluster, share_target)["later"] > 16_000
 
 
+def publish_with_sequences(cluster, namespace, sequences):
+    puts = [
+        {"type": "put", "namespace": namespace, "name": name, "empty": True, "sequence": sequence}
+        for name, sequence in sequences.items()
+    ]
+    cluster.nodes[0].commit(*puts).expect(200)
+
+
+@pytest.mark.parametrize("own_sequence", [8000, 8001])
+def test_import_beside_other_parts_repeats_no_sequence(cluster, namespace, tmp_path, own_sequence):
+    target, export = namespace + ".copy", tmp_path / "export"
+    source = {f"p{index}": 1000 * index for index in range(1, 17)}
+    publish_with_sequences(cluster, namespace, source)
+    publish_with_sequences(cluster, target, {"own": own_sequence})
+    cluster.run_deed("export", namespace, export)
+    cluster.run_deed("import", target, export, "--first-import", "--share", "1/2")
+    publish_parts(cluster.nodes[0], target, {"later": {}})
+    cluster.run_deed("import", target, export, "--share", "2/2")
+    sequences = list_sequences(cluster, target)
+    (offset,) = {sequences[name] - sequence for name, sequence in source.items()}
+    assert offset > own_sequence if own_sequence in source.values() else offset == 0
+    assert sequences["later"] > sequences["p16"]
+    assert run_json(cluster, "import", target, export, "--overwrite")["copied_parts"] == 0
+    assert list_sequences(cluster, target) == sequences
+
+
 def test_backup_keeps_sequences(cluster, namespace):
     expected = publish_in_descending_order(cluster, namespace)
     url = f"s3://deed/backup-of-{namespace}"

@@ -209,6 +209,21 @@ def test_import_without_properties_notices_a_change(start_cluster, tmp_path, cha
     assert node.list_names("t") == names
 
 
+def test_running_import_notices_the_undo_of_a_drop(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory", "--latency", "s3")
+    node = cluster.nodes[0]
+    publish_parts(node, "t", {"merged": {}})
+    operation_id = run_json(cluster, "drop", "t")["operation_id"]
+    source = create_source(tmp_path / "source", *(f"p{index:03}" for index in range(200)))
+    with ThreadPoolExecutor(1) as executor:
+        arguments = ("import", "t", source, "--concurrency", 8)
+        result = executor.submit(cluster.run_deed, *arguments, exit_code=1)
+        wait_until(lambda: node.list_names("t"), "the first part")
+        cluster.run_deed("restore", "t", "--before", operation_id, "--to", "t", "--keep-existing")
+        assert b"during the import" in result.result(TIMEOUT_S).stderr
+    assert len(node.list_names("t")) < 200
+
+
 def export_table_with_identity(cluster, namespace, directory):
     node = cluster.nodes[0]
     publish_parts(node, namespace, {f"data/{index}": {"f": b"1"} for index in range(20)})

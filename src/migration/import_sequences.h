@@ -1,0 +1,24 @@
+// Keeps the sequences of an import apart from the others in its namespace (S151).
+#pragma once
+
+#include <cstdint>
+
+#include "migration/import.h"
+
+namespace deed {
+
+struct ImportSequences {
+  uint64_t offset = 0;        // The import adds it to each sequence of the export.
+  uint64_t max_sequence = 0;  // Of the whole export, with `offset`.
+};
+
+// Returns true if `stored_sequence` is `source_sequence` plus a possible offset, which may be 0.
+bool IsImportedSequence(uint64_t stored_sequence, uint64_t source_sequence);
+
+// Compares the export `source` with the namespace. The offset is the highest one that its parts
+// have there, so shares and repetitions agree. If a part would then get the sequence of another,
+// the offset lifts all sequences of the export above those of the namespace.
+Task<Result<ImportSequences>> PlanImportSequences(const NodeClient& node, Source& source,
+                                                  const ImportOptions& options);
+
+}  // namespace deed
