@@ -33,8 +33,18 @@ void Timeline::Advance(uint64_t index, uint64_t time_ms, bool is_move) {
   // This clock may be the wrong one instead, so the times between the two select no position.
   if (time_ms + kResolutionMs < GetLastTimeMs()) {
     RecordFutureTime(GetLastTimeMs());
-    AddAmbiguousTimes(time_ms, GetLastTimeMs());
+    // Unless the fast clock was disputed: then this change is disputed too, or both of its clocks
+    // refute the entries beyond the skew.
+    const pb::Timeline::Dispute& dispute = message_.dispute();
+    const bool is_disputed = *message_.indexes().rbegin() <= dispute.index() &&
+                             time_ms >= dispute.min_time_ms() &&
+                             GetLastTimeMs() <= dispute.max_time_ms();
     const int count = CountUntil(message_, time_ms);
+    const int plausible_count =
+        is_disputed ? CountUntil(message_, time_ms + kMaxSkewMs) : message_.times_ms_size();
+    if (plausible_count > count) {
+      AddAmbiguousTimes(time_ms, message_.times_ms(plausible_count - 1));
+    }
     message_.mutable_indexes()->Truncate(count);
     message_.mutable_times_ms()->Truncate(count);
   }

@@ -36,11 +36,13 @@ pb::Reply AnswerViewQuery(const NamespaceState& state, const pb::ViewQuery& quer
   }
   VisitViews(state.part_table(), [&](const PartPointer& /*part*/, const pb::View& view) {
     // The position before a drop outlasts the timeline and the lineage. A state from format 2
-    // has no timeline, so the time of its last change is unknown.
-    const bool is_at_time = query.has_time_ms() && view.drop().prior_time_ms() > 0 &&
-                            view.drop().prior_time_ms() <= query.time_ms() &&
-                            query.time_ms() < view.drop().time_ms() &&
-                            !state.timeline().IsAmbiguous(query.time_ms());
+    // has no timeline, so the time of its last change is unknown. A later transaction can refute
+    // the timestamp of the drop.
+    const bool is_at_time =
+        query.has_time_ms() && view.drop().prior_time_ms() > 0 &&
+        view.drop().prior_time_ms() <= query.time_ms() && query.time_ms() < view.drop().time_ms() &&
+        !state.timeline().IsAmbiguous(query.time_ms()) &&
+        state.timeline().FindIndexBefore(query.time_ms()) <= view.drop().position();
     if (!view.has_inheritance() &&
         (query.lists_views() || is_at_time || view.id() == query.view_id())) {
       pb::View& copy = *fields.add_views() = view;

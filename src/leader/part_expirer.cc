@@ -116,6 +116,41 @@ void RecordClockJump(LogSession& session, const WallClocks::Jump& jump) {
   }
 }
 
+// Logs a later start for the unlocked backdated TTLs, unless it leaves `blocks` incomplete. Returns
+// true if it has filled its change, so that more may remain.
+bool AppendTtlRestarts(LogSession& session, ShardLeader& shard, BlockSet& blocks) {
+  auto& backdated_names = shard.ttl_timers().backdated_names();
+  NameList names;
+  const auto is_full = [&] { return std::ssize(names) >= session.tuning().max_parts_per_change; };
+  Change change = shard.CreateChange();
+  for (auto name = backdated_names.begin(); name != backdated_names.end() && !is_full(); ++name) {
+    if (IsNameLocked(shard, *name)) {
+      continue;
+    }
+    if (const PartPointer part = shard.state().FindPart(names.emplace_back(*name), blocks);
+        part != nullptr && part->GetFields().ttl_ms > 0) {
+      PartFields fields = part->GetFields();
+      fields.StartTtl(std::max(fields.commit_time_ms + fields.ttl_delay_ms,
+                               session.pool().clocks.GetUpperBoundMs()));
+      change.removed.push_back(part);
+      change.added.push_back(SerializePart(fields));
+    }
+  }
+  if (!blocks.is_complete()) {
+    return false;
+  }
+  for (const std::string& name : names) {
+    backdated_names.erase(name);
+  }
+  if (!change.added.empty()) {
+    session.pool().runtime.Count<"node.ttls_restarted">(change.added.size());
+    change.header.set_is_relocation(true);
+    change.header.set_time_ms(session.retention().CreateTimestampMs());
+    session.Append({.changes = {std::move(change)}});
+  }
+  return is_full();
+}
+
 // The next parts of one catalog run that expire, unless they have been replaced.
 struct RunExpiries {
   CatalogRunPointer run;
@@ -183,45 +218,18 @@ class ShardExpirer {
   Task<Status> RestartBackdatedTtls(TimePoint deadline) {
     auto& backdated_names = shard_->ttl_timers().backdated_names();
     for (BlockSet blocks(&reader_.cache()); !backdated_names.empty() && CanAppend();) {
-      NameList names;
-      Change change = shard_->CreateChange();
-      for (auto name = backdated_names.begin(); name != backdated_names.end() && !IsFull(names);
-           ++name) {
-        if (!IsNameLocked(*shard_, *name)) {
-          PlanRestart(names.emplace_back(*name), blocks, change);
-        }
-      }
+      const bool has_more = AppendTtlRestarts(*session_, *shard_, blocks);
       if (!blocks.is_complete()) {
         DEED_CO_RETURN_IF_ERROR(co_await RunRead(reader_.ReadMissingBlocks(blocks, deadline)));
         continue;
       }
-      for (const std::string& name : names) {
-        backdated_names.erase(name);
-      }
-      if (!change.added.empty()) {
-        pool_.runtime.Count<"node.ttls_restarted">(change.added.size());
-        change.header.set_is_relocation(true);
-        change.header.set_time_ms(session_->retention().CreateTimestampMs());
-        session_->Append({.changes = {std::move(change)}});
-      }
-      if (!IsFull(names)) {
+      if (!has_more) {
         break;
       }
       DEED_CO_RETURN_IF_ERROR(co_await WaitForRecords(deadline));
       blocks = BlockSet(&reader_.cache());
     }
     co_return Status();
-  }
-
-  void PlanRestart(std::string_view name, BlockSet& blocks, Change& change) const {
-    if (const PartPointer part = shard_->state().FindPart(name, blocks);
-        part != nullptr && part->GetFields().ttl_ms > 0) {
-      PartFields fields = part->GetFields();
-      fields.StartTtl(
-          std::max(fields.commit_time_ms + fields.ttl_delay_ms, pool_.clocks.GetUpperBoundMs()));
-      change.removed.push_back(part);
-      change.added.push_back(SerializePart(fields));
-    }
   }
 
   Task<Status> RemoveExpiredParts(TimePoint deadline) {
@@ -372,6 +380,27 @@ Task<> ExpireParts(PoolAccess& pool, OwnLog& own_log) {
       return shard->state().GetMinExpiryTimeMs() == UINT64_MAX && timers.ends().empty();
     });
   }
+}
+
+Task<Status> CorrectBackdatedTimes(LogSession& session, TimePoint deadline) {
+  while (session.is_busy()) {
+    DEED_CO_RETURN_IF_ERROR(co_await session.WaitUntilIdle(deadline));
+  }
+  if (!session.IsServing()) {  // The jump is left to the node's current session.
+    co_return Status();
+  }
+  if (const std::optional<WallClocks::Jump> jump = session.pool().clocks.TakeJump()) {
+    RecordClockJump(session, *jump);
+  }
+  for (const auto& [id, shard] : session.shards()) {
+    if (!shard->ttl_timers().backdated_names().empty() && session.CanAppend(id) &&
+        !shard->gate().IsPaused(session.pool().runtime.GetTime())) {
+      BlockSet blocks(&session.GetCatalogCache());
+      AppendTtlRestarts(session, *shard, blocks);  // ExpireParts restarts the others.
+    }
+  }
+  LogWriter& writer = session.writer();
+  co_return co_await writer.WaitUntilEffective(writer.GetAppendedPosition(), deadline);
 }
 
 bool MayHaveDueParts(LogSession& session, const ShardLeader& shard) {

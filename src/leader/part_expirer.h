@@ -10,6 +10,9 @@ namespace deed {
 // machine has backdated. Every node that writes runs it. Never returns.
 Task<> ExpireParts(PoolAccess& pool, OwnLog& own_log);
 
+// S83: logs those corrections at once, and waits until they are effective.
+Task<Status> CorrectBackdatedTimes(LogSession& session, TimePoint deadline);
+
 // Returns false if RemoveDueParts would find nothing.
 bool MayHaveDueParts(LogSession& session, const ShardLeader& shard);
 

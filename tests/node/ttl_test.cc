@@ -146,6 +146,22 @@ TEST_P(PausedClockTtlTest, ShortensNoTtlAndFalsifiesNoRestore) {
   EXPECT_THAT(MeasureLifetime(successor, marker, start_time), IsWithin(15s, 19s));
 }
 
+TEST_F(TtlTest, AnAcknowledgedCommitOfAPausedLeaderKeepsItsTimesAfterACrash) {
+  sim::SimNode& node = cluster_.StartNode("n0");
+  ASSERT_THAT(Commit(node, {{CreateTtlPut("t", "removed")}}), IsCommitted());
+  RunFor(5s);
+  PauseWithAllClocks(node, 20s);
+  const uint64_t restore_time_ms = cluster_.runtime().GetWallTimeMs() - 5000;
+  const Put marker = CreateTtlPut("t", "marker", 15s);
+  const TimePoint start_time = GetTime();
+  ASSERT_THAT(Commit(node, {{marker, Remove{"t", "removed"}}}), IsCommitted());
+  cluster_.CrashNode(node);
+  sim::SimNode& successor = cluster_.StartNode("n1");
+  EXPECT_THAT(MeasureLifetime(successor, marker, start_time), IsWithin(15s, 19s));
+  const RestoreRequest request{.namespace_name = "t", .time_ms = restore_time_ms};
+  EXPECT_EQ(successor.Run(successor.core().FindRestorePoint(request)).code(), StatusCode::kExpired);
+}
+
 INSTANTIATE_TEST_SUITE_P(Delays, PausedClockTtlTest, ::testing::Values(0, 1500, 10'000));
 
 TEST_F(TtlTest, CommitTimesFollowTheStoreAfterAPauseOfAllClocks) {
@@ -156,6 +172,37 @@ TEST_F(TtlTest, CommitTimesFollowTheStoreAfterAPauseOfAllClocks) {
   ASSERT_THAT(Commit(node, {{CreateTtlPut("t", "second")}}), IsCommitted());
   EXPECT_GE(node.Run(node.core().Resolve({"t", "second"}))->info.commit_time_ms,
             cluster_.runtime().GetWallTimeMs() - WallClocks::kMaxLagMs);
+}
+
+TEST_F(TtlTest, TimesAfterAnErrorOfTheStoreClockSelectTheirStates) {
+  sim::SimNode& node = cluster_.StartNode("n0");
+  const auto insert_parts = [&](const std::string& prefix) {
+    for (int index = 0; index < 5; ++index) {
+      EXPECT_THAT(Commit(node, {{CreateTtlPut("t", prefix + std::to_string(index))}}),
+                  IsCommitted());
+      RunFor(1s);
+    }
+    return cluster_.runtime().GetWallTimeMs();
+  };
+  const auto count_parts = [&](uint64_t time_ms) -> std::optional<size_t> {
+    const auto point =
+        node.Run(node.core().FindRestorePoint({.namespace_name = "t", .time_ms = time_ms}));
+    if (!point.ok()) {
+      return std::nullopt;
+    }
+    const ListOptions options{.revision = point->revision};
+    return node.Run(node.core().ListParts("t", options, kNoDeadline))->parts.size();
+  };
+  insert_parts("before");
+  node.store().SetClockError(10min);
+  const uint64_t disputed_time_ms = insert_parts("during");
+  ASSERT_THAT(Commit(node, {{Drop{"t"}}}), IsCommitted());  // Its view has a future time.
+  node.store().SetClockError(0s);
+  const uint64_t later_time_ms = insert_parts("after");
+  RunFor(1s);
+  insert_parts("last");
+  EXPECT_EQ(count_parts(disputed_time_ms), std::nullopt);
+  EXPECT_EQ(count_parts(later_time_ms), 5);
 }
 
 TEST_F(TtlTest, ASlowClockDoesNotAgeTheIdsOfItsNode) {
