@@ -12,6 +12,6 @@ A new sequence for only the colliding parts was rejected, because it would reord
 
 **Cost, by reasoning.** A restart lists its whole target once, and the state too unless the target is empty. It keeps 16 bytes for each part of the target meanwhile. An import reads the indexes of an export twice.
 
-**What remains.** An import beside the parts of another source can repeat their sequences. So can a part that is written after a restore has checked its target and before its first transaction.
+**What remains.** A part that is written [before the first transaction of a copy](write_before_restore_repeats_sequence.md) can still repeat a sequence. [Imports](import_beside_parts_repeats_sequences.md) now add an offset too.
 
 **Tests.** `RestoredSequenceTest` and `test_part_written_between_two_shares_of_an_import_follows_all`.
