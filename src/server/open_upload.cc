@@ -44,6 +44,7 @@ struct OpenUpload::State {
                        put_number, QuoteText(path), earlier->second.put_number);
     }
     DEED_ASSIGN_OR_RETURN(const bool is_prepared, writer.TryPrepareFile(path));
+    lacks_manifest_memory = !is_prepared;
     if (!is_prepared) {
       return false;
     }
@@ -129,6 +130,7 @@ struct OpenUpload::State {
   WidePartWriter writer;
   std::map<std::string, File> files = {};  // By path.
   File* current_file = nullptr;            // The one to which the running step appends.
+  bool lacks_manifest_memory = false;      // For the latest file that was started.
   StagedPart part = {};                    // It is constant once it has an upload.
 };
 
@@ -186,6 +188,13 @@ Task<Result<StagedPart>> OpenUpload::Finish(std::vector<uint64_t> put_numbers, D
   co_return state_->part;
 }
 
+void OpenUpload::Abort(Status error) {
+  abort_error_ = std::move(error);
+  aborted_.NotifyAll();
+  // If no step is running, this one ends the writer.
+  SpawnFuture(steps_, QueueStep([](State&) { return true; }, Duration::zero()));
+}
+
 Task<Status> OpenUpload::RunStep(Step step, Duration timeout) {
   return Race(runtime_, QueueStep(std::move(step), timeout),
               WaitForStall(std::max(timeout, kMinStallDuration)));
@@ -206,7 +215,7 @@ Task<Status> OpenUpload::RunStepExclusively(Semaphore::Permit permit, Step step,
   state_->current_file = nullptr;
   Result<bool> is_done = co_await RunOnDiskThread(shared_step);
   while (is_done.ok() && !*is_done) {
-    if (const Status status = co_await writer.TryWaitForMemory(timeout); status.ok()) {
+    if (const Status status = co_await WaitForMemory(timeout); status.ok()) {
       is_done = co_await RunOnDiskThread(shared_step);
     } else {
       is_done = memory_error_ = status;
@@ -217,6 +226,7 @@ Task<Status> OpenUpload::RunStepExclusively(Semaphore::Permit permit, Step step,
       }
     }
   }
+  std::ignore = state_->writer.RecordError(abort_error_);
   has_failed_ = state_->part.upload == nullptr && !writer.CheckState().ok();
   manifest_bytes_ = writer.GetReservedManifestBytes();
   co_return is_done.status();
@@ -230,7 +240,19 @@ Task<Result<bool>> OpenUpload::RunOnDiskThread(std::shared_ptr<Step> step) {
                 [result, future] { future.Set(std::move(*result)); });
   co_await future.Wait();
   disk_start_time_.reset();
+  if (!state_->lacks_manifest_memory) {
+    blocked_time_.reset();
+  } else if (!blocked_time_) {
+    blocked_time_ = runtime_.GetTime();
+  }
   co_return future.Get();
+}
+
+Task<Status> OpenUpload::WaitForMemory(Duration timeout) {
+  DEED_CO_RETURN_IF_ERROR(abort_error_);
+  const std::optional<Status> status =
+      co_await aborted_.RunUntilNotified(state_->writer.writer().TryWaitForMemory(timeout));
+  co_return status.value_or(abort_error_);
 }
 
 // Without this, each queued request would wait for a timeout of its own after the previous one.

@@ -11,6 +11,7 @@
 #include "data/semaphore.h"
 #include "library/wide_part_writer.h"
 #include "runtime/cache_disk.h"
+#include "runtime/condition.h"
 #include "runtime/task_scope.h"
 #include "server/part_stager.h"
 #include "server/request_body.h"
@@ -45,10 +46,15 @@ class OpenUpload {
   // `put_numbers` are exactly theirs.
   Task<Result<StagedPart>> Finish(std::vector<uint64_t> put_numbers, Duration timeout);
 
+  // Fails the upload with `error` and frees its memory, also while calls are in progress.
+  void Abort(Status error);
+
   // Returns true once no call can succeed any more.
   bool has_failed() const { return has_failed_; }
   // The bytes of MemoryClass::kManifest that it holds.
   uint64_t manifest_bytes() const { return manifest_bytes_; }
+  // Since when it has been unable to grow those bytes, whether or not a call still waits for that.
+  std::optional<TimePoint> blocked_time() const { return blocked_time_; }
 
  private:
   struct State;
@@ -61,6 +67,8 @@ class OpenUpload {
   Task<Status> QueueStep(Step step, Duration timeout);
   Task<Status> RunStepExclusively(Semaphore::Permit permit, Step step, Duration timeout);
   Task<Result<bool>> RunOnDiskThread(std::shared_ptr<Step> step);
+  // Like AsyncPartWriter::TryWaitForMemory, but Abort ends it.
+  Task<Status> WaitForMemory(Duration timeout);
   // Returns an error once any step has stalled for `timeout` during this call.
   Task<Status> WaitForStall(Duration timeout);
 
@@ -72,6 +80,9 @@ class OpenUpload {
   size_t receiving_file_count_ = 0;
   bool has_failed_ = false;
   uint64_t manifest_bytes_ = 0;
+  std::optional<TimePoint> blocked_time_;
+  Status abort_error_;
+  Condition aborted_;
   std::optional<TimePoint> disk_start_time_;  // Of the step that is on a disk thread.
   uint64_t memory_timeout_count_ = 0;
   Status memory_error_;  // Of the last such timeout.

@@ -1,6 +1,7 @@
 #include "server/upload_registry.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <tuple>
 #include <utility>
@@ -22,6 +23,31 @@ uint64_t CountUploadBytes(const UploadLimits& limits, uint64_t part_bytes,
                           uint64_t manifest_bytes) {
   return std::max(limits.min_counted_bytes,
                   std::min(part_bytes, kNonBlockingPartBytes) + manifest_bytes);
+}
+
+struct BlockedUpload {
+  std::string upload_id;
+  std::shared_ptr<OpenUpload> upload;
+};
+
+// An upload keeps the memory of its manifest while it waits for more, so several can deadlock.
+// Returns those to abort. The largest one always stays, so that some upload finishes, and so do
+// further ones while all that stay hold at most `max_kept_bytes`.
+std::vector<BlockedUpload> SelectDeadlockVictims(std::vector<BlockedUpload> uploads,
+                                                 uint64_t max_kept_bytes) {
+  std::ranges::sort(uploads, std::greater(),
+                    [](const BlockedUpload& blocked) { return blocked.upload->manifest_bytes(); });
+  std::vector<BlockedUpload> victims;
+  uint64_t kept_bytes = 0;
+  for (BlockedUpload& blocked : uploads) {
+    const uint64_t size = blocked.upload->manifest_bytes();
+    if (kept_bytes == 0 || size == 0 || kept_bytes + size <= max_kept_bytes) {
+      kept_bytes += size;
+    } else {
+      victims.push_back(std::move(blocked));
+    }
+  }
+  return victims;
 }
 
 }  // namespace
@@ -209,6 +235,24 @@ Task<> UploadRegistry::ReclaimManifestMemory(std::shared_ptr<const MemoryBudget>
     for (const std::string& upload_id : released_ids) {
       runtime_.Count<"api.displaced_uploads">();
       Remove(upload_id);
+    }
+    std::vector<BlockedUpload> blocked_uploads;
+    const TimePoint now = runtime_.GetTime();
+    for (const Entry& entry : entries_) {
+      if (entry.open_upload != nullptr &&
+          now - entry.open_upload->blocked_time().value_or(now) >= kReclaimInterval) {
+        blocked_uploads.push_back({entry.upload_id, entry.open_upload});
+      }
+    }
+    // That is half of the class. With the idle uploads, it leaves a quarter for growth.
+    const uint64_t max_kept_bytes = 2 * budget->GetMaxOrdinaryBytes(MemoryClass::kManifest);
+    for (const BlockedUpload& victim :
+         SelectDeadlockVictims(std::move(blocked_uploads), max_kept_bytes)) {
+      runtime_.Count<"api.displaced_uploads">();
+      victim.upload->Abort({StatusCode::kOverloaded,
+                            "the manifests of the open uploads exceed their share of "
+                            "buffer_limit_bytes; repeat this upload later"});
+      Remove(victim.upload_id);
     }
   }
 }

@@ -5,9 +5,11 @@ import http.client
 import json
 import os
 import subprocess
+import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import DEED, create_environment, format_path, run_node, wait_until
 
 MIB = 1 << 20
@@ -201,6 +203,32 @@ def test_store_outage_fails_only_the_waiting_put(start_cluster):
     upload.commit("p").expect(200)
     is_equal = node.read_part("t", "p") == files
     assert is_equal
+
+
+@pytest.mark.parametrize("timeout_ms", [100, 300_000])
+def test_smaller_upload_is_released_in_a_deadlock_on_manifest_memory(start_cluster, timeout_ms):
+    node = start_cluster(1, "--in-memory", "--buffer-limit", "16MiB").nodes[0]
+    # Manifests may use 5.3 MiB, which is about 4,600 of these paths.
+    paths = [f"{index:01000}" for index in range(4000)]
+    larger, smaller = OpenUpload(node, "t"), OpenUpload(node, "t")
+    for upload, file_count in ((larger, 2800), (smaller, 1400)):
+        for path in paths[:file_count]:
+            upload.put_file(path, b"x").expect(200)
+
+    def put_remaining_files(upload):
+        for path in paths[len(upload.put_numbers) :]:
+            deadline = time.monotonic() + 60
+            while (status := upload.put_file(path, b"x", timeout_ms=timeout_ms).status) == 503:
+                assert time.monotonic() < deadline
+            if status != 200:
+                return status
+        return upload.finish().status
+
+    # This request keeps its upload alive after the release.
+    with smaller.start_file("open"), ThreadPoolExecutor(2) as executor:
+        assert list(executor.map(put_remaining_files, (larger, smaller))) == [200, 404]
+    larger.commit("p").expect(200)
+    assert sorted(node.read_part("t", "p")) == paths
 
 
 def test_stalled_temporary_files_block_no_publish(start_cluster, tmp_path):
