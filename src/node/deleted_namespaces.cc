@@ -4,7 +4,6 @@
 #include <set>
 #include <utility>
 
-#include "attempt/replacement.h"
 #include "base/names.h"
 #include "deed/limits.h"
 #include "node/node_components.h"
@@ -18,6 +17,12 @@ namespace {
 // A small page must not pass a long run of deleted names one round trip at a time.
 constexpr size_t kMinRefillNameCount = 1000;
 constexpr size_t kMaxPositionReadsInFlight = 64;
+
+// What remains for the position reads of one page. Each may have to load a namespace.
+struct PositionReadBudget {
+  size_t read_count = 1000;
+  Duration duration = 3s;
+};
 
 // Removes the deleted ones from the sorted `names`.
 Task<Status> RemoveDeletedNames(NodeComponents& node, std::vector<std::string>& names,
@@ -40,18 +45,26 @@ Task<Status> RemoveDeletedNames(NodeComponents& node, std::vector<std::string>& 
   co_return Status();
 }
 
-// Removes those of `names` that were never written. A namespace that cannot be read stays.
+// Removes those of `names` that were never written. A namespace that cannot be read within `budget`
+// stays.
 Task<Status> RemoveUnwrittenNames(NodeComponents& node, const std::set<std::string>& marked_names,
-                                  std::vector<std::string>& names, TimePoint deadline) {
+                                  std::vector<std::string>& names, PositionReadBudget& budget,
+                                  TimePoint deadline) {
   std::vector<std::string> candidates;
   std::ranges::set_intersection(names, marked_names, std::back_inserter(candidates));
+  candidates.resize(std::min(candidates.size(), budget.read_count));
+  budget.read_count -= candidates.size();
+  const TimePoint read_deadline = node.runtime.GetTime() + budget.duration;
   std::set<std::string> unwritten_names;
   std::vector<std::string> written_names;
   const auto check = [&](size_t index) -> Task<Status> {
+    if (node.runtime.GetTime() >= read_deadline) {
+      co_return Status();
+    }
     const Result<ShardDrops> shards =
-        co_await node.revisions.ReadDrops(candidates[index], deadline);
+        co_await node.revisions.ReadDrops(candidates[index], std::min(deadline, read_deadline));
     if (!shards.ok()) {
-      co_return IsDamage(shards.code()) ? node.pool.guard->status() : shards.status();
+      co_return node.runtime.GetTime() < deadline ? node.pool.guard->status() : shards.status();
     }
     if (std::ranges::any_of(shards->fence.indexes(), std::identity())) {
       written_names.push_back(candidates[index]);
@@ -62,6 +75,7 @@ Task<Status> RemoveUnwrittenNames(NodeComponents& node, const std::set<std::stri
   };
   DEED_CO_RETURN_IF_ERROR(
       co_await RunInParallel(node.runtime, candidates.size(), kMaxPositionReadsInFlight, check));
+  budget.duration = read_deadline - node.runtime.GetTime();
   std::erase_if(names, [&](const std::string& name) { return unwritten_names.contains(name); });
   if (!written_names.empty() && node.identity.mode != NodeMode::kReadOnly) {
     co_await DeleteUnwrittenMarkers(node.pool, std::move(written_names), deadline);
@@ -76,6 +90,7 @@ Task<Result<NamespacePage>> ListUndeletedNamespaces(NodeComponents& node, ListOp
   const size_t limit = options.limit;
   NamespacePage result{.is_truncated = true};
   std::vector<std::string>& names = result.namespace_names;
+  PositionReadBudget budget;
   while (result.is_truncated && names.size() < limit) {
     TaskScope scope(node.runtime);
     const auto markers = SpawnFuture(scope, ListUnwrittenMarkers(node.pool, options, deadline));
@@ -87,8 +102,8 @@ Task<Result<NamespacePage>> ListUndeletedNamespaces(NodeComponents& node, ListOp
       options.limit = std::max(limit, kMinRefillNameCount);
       DEED_CO_RETURN_IF_ERROR(co_await RemoveDeletedNames(node, page.namespace_names, deadline));
       DEED_CO_ASSIGN_OR_RETURN(const std::set<std::string> marked_names, co_await markers.Take());
-      DEED_CO_RETURN_IF_ERROR(
-          co_await RemoveUnwrittenNames(node, marked_names, page.namespace_names, deadline));
+      DEED_CO_RETURN_IF_ERROR(co_await RemoveUnwrittenNames(
+          node, marked_names, page.namespace_names, budget, deadline));
       names.insert(names.end(), page.namespace_names.begin(), page.namespace_names.end());
     }
   }

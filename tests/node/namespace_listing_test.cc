@@ -53,6 +53,29 @@ TEST(NamespaceListingTest, OmitsTheNamespacesThatHaveOnlyReceipts) {
   EXPECT_EQ(cluster.server().objects().ListKeys("unwritten/").size(), 3);
 }
 
+TEST(NamespaceListingTest, APageChecksAtMostAThousandUnwrittenNamespaces) {
+  sim::Cluster cluster;
+  sim::SimNode& node = cluster.StartNode("node");
+  for (int index = 0; index < 1002; ++index) {
+    ASSERT_THAT(Commit(node, {{Drop{fmt::format("t{:04}", index)}}}), IsCommitted());
+  }
+  EXPECT_THAT(node.Run(node.core().ListNamespaces({.limit = 10}, kNoDeadline))->namespace_names,
+              ElementsAre("t1000", "t1001"));
+}
+
+TEST(NamespaceListingTest, APageDoesNotWaitForManySlowPositionReads) {
+  sim::Cluster cluster{{.latency = kS3Latency}};
+  sim::SimNode& leader = cluster.StartNode("leader");
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_THAT(Commit(leader, {{Drop{fmt::format("t{:04}", index)}}}), IsCommitted());
+  }
+  sim::SimNode& node = cluster.StartNode("node");
+  cluster.network().SetOptions({.min_latency = 700ms, .max_latency = 700ms});
+  const TimePoint start_time = cluster.scheduler().GetTime();
+  EXPECT_TRUE(node.Run(node.core().ListNamespaces({.limit = 10}, start_time + 30s)).ok());
+  EXPECT_LT(cluster.scheduler().GetTime() - start_time, 4s);
+}
+
 TEST(NamespaceListingTest, ACommitLeavesNoMarkerInTheNamespacesThatItCreates) {
   sim::Cluster cluster;
   sim::SimNode& node = cluster.StartNode("node");
