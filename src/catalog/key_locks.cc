@@ -54,13 +54,14 @@ void RemoveKeyLocks(pb::Scope& scope) {
 
 bool BindsLockedKey(const pb::Operation& operation, std::string_view namespace_name,
                     std::string_view delimiter, const LockTable& locks) {
-  const auto is_granted = [](const LockTable::Lock& lock) {
-    return lock.state == LockTable::State::kGranted;
+  const auto excludes_records = [](const LockTable::Lock& lock) {
+    return lock.state == LockTable::State::kGranted ||
+           (lock.state == LockTable::State::kQueued && lock.mode == pb::ShardRequest::NAMES);
   };
   const auto is_locked = [&](const pb::Mutation& mutation) {
     const auto key = FindDelimitedKey(mutation.target_name(), delimiter);
     return key && mutation.target_namespace() == namespace_name &&
-           locks.FindWriter(GetKeyLockName(*key), is_granted) != nullptr;
+           locks.FindWriter(GetKeyLockName(*key), excludes_records) != nullptr;
   };
   return !locks.locks().empty() && std::ranges::any_of(operation.mutations(), is_locked);
 }

@@ -16,7 +16,8 @@ pb::Scope GetKeyScope(const pb::ShardRequest::Lock& lock, std::string_view delim
 void AddKeyLocks(const pb::Scope& key_scope, pb::Scope& scope);
 void RemoveKeyLocks(pb::Scope& scope);
 
-// Returns true if `operation` binds a name in a key on which a try has an exclusive lock.
+// Returns true if `operation` binds a name in a key on which a try has an exclusive lock, or
+// is queued for one in the mode NAMES.
 bool BindsLockedKey(const pb::Operation& operation, std::string_view namespace_name,
                     std::string_view delimiter, const LockTable& locks);
 

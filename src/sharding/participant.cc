@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <ranges>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -39,6 +40,8 @@ uint64_t GetMaxIdTimeMs(const NamespaceState& state) {
   return std::max({state.horizon().horizon_ms(), state.horizon().revoked_horizon_ms(),
                    state.receipts().FindNewestTimeMs().value_or(0)});
 }
+
+bool IsNamesLock(const TableLock& lock) { return lock.mode == pb::ShardRequest::NAMES; }
 
 // Serves one request.
 class Participant {
@@ -215,35 +218,33 @@ class Participant {
       }
       DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
     }
-    // A try that may wait queues behind shared locks, so that new ones cannot starve it.
-    const auto find_conflict = [&](const pb::Scope& scope, bool queues) {
-      return queues ? control_.locks().FindWriter(scope, excludes)
-                    : control_.locks().FindOverlap(scope, excludes);
-    };
     NamespaceFence& fence = shard_->gate().fence();
     pb::Scope key_scope;
     while (true) {
-      const bool has_queued_operation = control_.key_reservations().HasQueuedOperation(
-          lock.scope(), control_.shard_key_delimiter());
-      const bool is_blocked =
-          (!lock.is_within_namespace() && fence.IsActive(runtime_.GetTime())) ||
-          (!lock.is_overdue() && !shard_->gate().AdmitLock(runtime_.GetTime())) ||
-          has_queued_operation || find_conflict(lock.scope(), lock.waits()) != nullptr;
-      const TableLock* key_holder = nullptr;
-      if (!is_blocked) {
-        key_scope = GetKeyScope(lock, control_.shard_key_delimiter());
-        key_holder = find_conflict(key_scope, lock.waits() || lock.waits_for_keys());
-      }
-      if (!is_blocked && key_holder == nullptr) {
+      key_scope = GetKeyScope(lock, control_.shard_key_delimiter());
+      const bool follows_operation = MustFollowQueuedOperation(key_scope);
+      // A try that may wait queues behind shared locks, so that new ones cannot starve it.
+      if ((lock.is_within_namespace() || !fence.IsActive(runtime_.GetTime())) &&
+          (lock.is_overdue() || shard_->gate().AdmitLock(runtime_.GetTime())) &&
+          !follows_operation &&
+          (lock.waits() ? control_.locks().FindWriter(lock.scope(), excludes)
+                        : control_.locks().FindOverlap(lock.scope(), excludes)) == nullptr &&
+          control_.locks().FindOverlap(key_scope, std::not_fn(IsNamesLock)) == nullptr) {
         break;
       }
-      is_key_conflict_ = key_holder != nullptr && key_holder->mode == pb::ShardRequest::NAMES &&
-                         key_holder->state == State::kGranted;
-      if (!lock.waits() && !(lock.waits_for_keys() && is_key_conflict_)) {
+      if (!lock.waits()) {
         co_return 0;
       }
+      DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
       // The same change wakes a queued operation, which a new key lock would delay again.
-      DEED_CO_RETURN_IF_ERROR(co_await WaitForChange(/*yields=*/has_queued_operation));
+      if (follows_operation && !HasQueuedOperation()) {
+        DEED_CO_RETURN_IF_ERROR(co_await YieldToWaiters());
+      }
+    }
+    is_key_conflict_ = !lock.waits() && !lock.waits_for_keys() &&
+                       control_.locks().FindOverlap(key_scope, excludes) != nullptr;
+    if (is_key_conflict_) {
+      co_return 0;
     }
     if (control_.locks().Find(step_.try_id()) != nullptr) {
       co_return 0;
@@ -258,16 +259,38 @@ class Participant {
     queued.intent.set_home_shard(lock.home_shard());
     *queued.intent.mutable_scope() = lock.scope();
     AddKeyLocks(key_scope, *queued.intent.mutable_scope());
+    control_.locks().FindOverlap(key_scope, [&](const TableLock& other) {
+      earlier_key_tokens_.insert(other.token);
+      return false;
+    });
     const uint64_t token = control_.locks().Add(std::move(queued)).token;
     session_.RecordActivity(shard_);
+    // The operations that it passes must see its lock, in order to queue behind it as tries.
+    if (lock.key_mode() == pb::ShardRequest::EXCLUSIVE_KEYS && HasQueuedOperation()) {
+      shard_->gate().NotifyChange();
+      DEED_CO_RETURN_IF_ERROR(co_await YieldToWaiters());
+    }
     co_return token;
+  }
+
+  bool HasQueuedOperation() const {
+    return control_.key_reservations().HasQueuedOperation(lock_step_.scope(),
+                                                          control_.shard_key_delimiter());
+  }
+
+  // An exclusive try would hardly ever find all its keys without a queued operation. So the keys
+  // on which such a try has a lock admit every try, in the order of arrival.
+  bool MustFollowQueuedOperation(const pb::Scope& key_scope) const {
+    return lock_step_.key_mode() != pb::ShardRequest::EXCLUSIVE_KEYS && HasQueuedOperation() &&
+           control_.locks().FindWriter(key_scope, IsNamesLock) == nullptr;
   }
 
   // Succeeds only if the try still has the lock of `token`.
   Task<Status> WaitForEarlierLocks(uint64_t token) {
     const auto is_other = [&](const TableLock& other) {
       return other.token != token &&
-             (lock_step_.mode() != pb::ShardRequest::NAMES || other.state != State::kQueued);
+             (lock_step_.mode() != pb::ShardRequest::NAMES || other.state != State::kQueued ||
+              earlier_key_tokens_.contains(other.token));
     };
     while (true) {
       DEED_CO_ASSIGN_OR_RETURN(const TableLock* lock, FindOwnLock(token));
@@ -552,11 +575,13 @@ class Participant {
     co_return co_await session_.writer().WaitUntilEffective(position, deadline_);
   }
 
-  Task<Status> WaitForChange(bool yields = false) {
+  Task<Status> YieldToWaiters() {
+    co_await Sleep(runtime_, Duration::zero());
+    co_return co_await WaitUntilAppendable(session_, shard_, deadline_);
+  }
+
+  Task<Status> WaitForChange() {
     co_await shard_->gate().WaitForChange(runtime_.GetTime(), deadline_);
-    if (yields) {
-      co_await Sleep(runtime_, Duration::zero());
-    }
     if (runtime_.GetTime() >= deadline_) {
       co_return MakeError(StatusCode::kUnavailable, "timeout while waiting for a lock in {}",
                           QuoteText(FormatShardName(shard_->namespace_name())));
@@ -576,7 +601,8 @@ class Participant {
   const pb::ShardRequest::Lock& lock_step_ =
       step_.has_prepare() ? step_.prepare().lock() : step_.lock();
   ShardControl& control_ = shard_->control();
-  bool is_key_conflict_ = false;  // The reason of the last conflict.
+  bool is_key_conflict_ = false;           // The reason of the last conflict.
+  std::set<uint64_t> earlier_key_tokens_;  // Of the locks that precede this one at its keys.
   const std::shared_ptr<BlockSet> blocks_ = std::make_shared<BlockSet>(&session_.GetCatalogCache());
 };
 

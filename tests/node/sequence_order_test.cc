@@ -1,5 +1,6 @@
 // The sequences of all shard keys agree on one commit order (S142), on virtual time.
 #include <algorithm>
+#include <random>
 
 #include "tests/node/cluster_fixture.h"
 
@@ -88,6 +89,81 @@ TEST_F(SequenceOrderTest, InsertsIntoTwoTablesStarveNoSingleRecord) {
                 IsCommitted());
   }
   ExpectOneOrder();
+}
+
+// Each table has its own leader.
+class KeyQueueTest : public ::testing::Test {
+ protected:
+  static constexpr size_t kTableCount = 4;
+
+  KeyQueueTest() {
+    cluster_.default_config().options.max_shard_count = 1;
+    cluster_.default_config().tuning.placement.min_tenure = 60min;
+    for (size_t index = 0; index < kTableCount; ++index) {
+      nodes_.push_back(&cluster_.StartNode(GetTable(index)));
+      EXPECT_THAT(
+          Commit(*nodes_.back(), {{SetProperties{GetTable(index), {.shard_key_delimiter = "/"}}}}),
+          IsCommitted());
+    }
+    cluster_.network().SetOptions({.min_latency = 200us, .max_latency = 1ms});
+  }
+
+  static std::string GetTable(size_t index) { return fmt::format("table{}", index % kTableCount); }
+
+  Put CreatePartitionPut(size_t table_index, size_t partition) {
+    return {.namespace_name = GetTable(table_index),
+            .name = fmt::format("{}/{}", partition, part_count_++),
+            .is_empty = true};
+  }
+
+  // Each insert binds a name in a random partition of `table_count` tables.
+  Task<> RunInserts(size_t table_count, size_t partition_count, TimePoint end_time) {
+    while (cluster_.scheduler().GetTime() < end_time) {
+      Transaction insert;
+      for (size_t offset = 0, first_index = random_(); offset < table_count; ++offset) {
+        insert.mutations.emplace_back(
+            CreatePartitionPut(first_index + offset, random_() % partition_count));
+      }
+      const TimePoint start_time = cluster_.scheduler().GetTime();
+      EXPECT_THAT(
+          ExpectOutcome(co_await nodes_[random_() % kTableCount]->core().Commit(std::move(insert))),
+          IsCommitted());
+      max_latency_ = std::max<Duration>(max_latency_, cluster_.scheduler().GetTime() - start_time);
+    }
+  }
+
+  void StartClients(size_t count, size_t table_count, size_t partition_count) {
+    for (size_t index = 0; index < count; ++index) {
+      nodes_[0]->tasks().Spawn(
+          RunInserts(table_count, partition_count, cluster_.scheduler().GetTime() + 8s));
+    }
+  }
+
+  std::mt19937 random_;
+  size_t part_count_ = 0;
+  Duration max_latency_ = {};
+  sim::Cluster cluster_{{.latency = kS3Latency}};
+  std::vector<sim::SimNode*> nodes_;
+};
+
+TEST_F(KeyQueueTest, NoInsertStarvesBesideInsertsIntoSeveralTables) {
+  StartClients(/*count=*/128, /*table_count=*/3, /*partition_count=*/4);
+  StartClients(/*count=*/8, /*table_count=*/1, /*partition_count=*/4);
+  cluster_.scheduler().RunFor(40s);
+  EXPECT_LT(max_latency_, 3s);
+  RecordProperty("max_latency_ms", static_cast<int>(max_latency_ / 1ms));
+}
+
+TEST_F(KeyQueueTest, AnInsertIntoAllPartitionsDoesNotStarve) {
+  constexpr size_t kPartitionCount = 16;
+  StartClients(/*count=*/64, /*table_count=*/2, kPartitionCount);
+  cluster_.scheduler().RunFor(2s);
+  Transaction insert{.timeout = 3s};
+  for (size_t index = 0; index < kTableCount * kPartitionCount; ++index) {
+    insert.mutations.emplace_back(CreatePartitionPut(index, index / kTableCount));
+  }
+  EXPECT_THAT(Commit(*nodes_[0], std::move(insert)), IsCommitted());
+  cluster_.scheduler().RunFor(40s);
 }
 
 }  // namespace

@@ -220,10 +220,13 @@ Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, T
                       control.locks().FindWriter(lock.scope(), is_blocking) == nullptr)) {
       return Need::kIntents;
     }
+    // So may the exclusive locks on a key.
+    if (BindsLockedKey(operation, name, control.shard_key_delimiter(), control.locks())) {
+      return Need::kIntents;
+    }
     is_blocked =
         is_blocked || is_locked ||
-        control.key_reservations().QueueOperation(operation, name, control.shard_key_delimiter()) ||
-        BindsLockedKey(operation, name, control.shard_key_delimiter(), control.locks());
+        control.key_reservations().QueueOperation(operation, name, control.shard_key_delimiter());
   }
   if (is_blocked) {
     blocking_shard = shard;
