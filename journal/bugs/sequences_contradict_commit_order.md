@@ -17,5 +17,6 @@ A single record waits for an exclusive one. A try with key locks defers no lock 
 
 **Cost.** The transactions that bind names in one key and in another shard take turns for about two network round trips each, or for a store read if they copy a manifest. While such a try waits for a shard without a leader,
 its keys in the other shards are blocked. In `SequenceOrderTest`, whose network takes 0.2 to 1 ms each way, 8 clients commit 140 inserts in 10 s instead of 171, and 200 clients 1,282 in 5 s instead of 2,013.
+These figures precede the [queue of the key locks](inserts_into_several_tables_starve.md).
 
 **Tests.** `SequenceOrderTest`, the scenario `ORDER` of `model/tables.pml`, and the mutant `keys_reserved_in_any_order`. The simulator's scenarios have no check of this order.
