@@ -1,4 +1,4 @@
-"""Inserts into several partitioned tables wait for over 15 s on a healthy pool, because of the key locks.
+"""Inserts into several partitioned tables wait for over 15 s on a healthy pool.
 
 128 clients insert into one or two of four partitions in two or three tables, and three clients
 insert single parts. With --control, the tables have no shard key delimiter.
