@@ -81,12 +81,22 @@ TEST_F(LargeResolveTest, ResolveAfterACommitSharesNoEarlierResult) {
 }
 
 TEST_F(LargeResolveTest, QueuedResolvesTimeOutAndReturnTheirReservations) {
-  ASSERT_THAT(Commit(*leader_, {{Clone{"table", "large", "copy"}, Remove{"table", "large"}}}),
-              IsCommitted());
-  for (const PartRequest& request :
-       {PartRequest{"table", "copy", {}, 1s}, PartRequest{"table", "large", version_, 1s}}) {
+  // The resolves of one segment share its reads, so each version is removed in its own.
+  std::vector<PartRequest> removed_versions;
+  for (int index = 0; index < 100; ++index) {
+    const Outcome clone = Commit(*leader_, {{Clone{"table", "large", "copy"}}});
+    removed_versions.push_back({"table", "copy", clone.parts.at(0).version, 1s});
+    ASSERT_THAT(Commit(*leader_, {{Remove{"table", "copy"}}}), IsCommitted());
+  }
+  for (const std::vector<PartRequest>& requests :
+       {std::vector<PartRequest>{{"table", "large", {}, 1s}}, removed_versions}) {
+    const PartRequest& request = requests.back();
     for (sim::SimNode* node : {leader_, peer_}) {
-      const auto results = StartResolves(*node, request, 500);
+      std::vector<Future<Result<Part>>> results;
+      for (const PartRequest& each : requests) {
+        std::ranges::move(StartResolves(*node, each, 500 / requests.size()),
+                          std::back_inserter(results));
+      }
       cluster_.scheduler().RunFor(2s);
       EXPECT_TRUE(std::ranges::any_of(results, [](const auto& result) {
         return result.Get().code() == StatusCode::kOverloaded;

@@ -8,6 +8,12 @@
 #include "catalog/version.h"
 
 namespace deed {
+namespace {
+
+// A read with the caller's deadline then fails first, with an error that names the cause.
+constexpr Duration kErrorMargin = 1ms;
+
+}  // namespace
 
 Task<Result<PartPointer>> ReplacedVersionReader::ReadVersion(const pb::Request& request,
                                                              const pb::Slot& slot,
@@ -23,7 +29,7 @@ Task<Result<PartPointer>> ReplacedVersionReader::ReadVersion(const pb::Request& 
   if (is_idle) {
     reads_.Spawn(ReadBatches(segment));
   }
-  if (!co_await result.Wait(deadline)) {
+  if (!co_await result.Wait(deadline == kNoDeadline ? deadline : deadline + kErrorMargin)) {
     co_return MakeError(StatusCode::kUnavailable, "timeout while reading version {} of part {}",
                         QuoteText(version.second), QuoteText(version.first));
   }
