@@ -1,3 +1,5 @@
+**Open.**
+
 # A read seals the log of a paused leader if a TTL is overdue
 
 **Found by** the model-run tester `ttl_memory_fixes`.
