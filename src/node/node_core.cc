@@ -268,6 +268,10 @@ Task<> NodeCore::Close(TimePoint deadline) {
   components_->resharding.CancelAll();
   const TimePoint now = components_->runtime.GetTime();
   co_await components_->intent_resolver.Finish(now + (deadline - now) / 4);
+  if (NodeComponents& node = *components_; node.identity.mode == NodeMode::kTransient) {
+    co_await HandOverShardsWithTtls(node.pool, node.settings.member_shard_count(), node.identity,
+                                    node.own_log, node.peers, now + (deadline - now) / 2);
+  }
 
   co_await components_->receipt_maintainer.Finish(deadline);
   components_->store_monitor.CancelAll();

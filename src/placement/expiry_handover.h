@@ -12,4 +12,9 @@ namespace deed {
 Task<> HandOverExpiringShards(PoolAccess& pool, uint32_t member_shard_count,
                               const NodeIdentity& identity, OwnLog& own_log, PeerClient& peers);
 
+// The same once, for each shard with a TTL, before the node closes. Takes at most 2 s.
+Task<> HandOverShardsWithTtls(PoolAccess& pool, uint32_t member_shard_count,
+                              const NodeIdentity& identity, OwnLog& own_log, PeerClient& peers,
+                              TimePoint deadline);
+
 }  // namespace deed

@@ -240,6 +240,18 @@ TEST_F(TtlTest, AReadGivesALeaderToATableWithAnOverduePart) {
   EXPECT_FALSE(HasPart(reader, "t", "marker0"));
 }
 
+TEST_F(TtlTest, ACommandHandsItsTableToAServerBeforeItExits) {
+  sim::SimNode& server = cluster_.StartNode("n0");
+  ASSERT_THAT(Commit(server, {{CreateTtlPut("other", "part")}}), IsCommitted());
+  RunFor(2s);
+  for (const char* server_id : {"first", "second"}) {
+    sim::SimNode& command = cluster_.StartNode(server_id, NodeMode::kTransient);
+    EXPECT_THAT(Commit(command, CreateTtlPuts("t", 1, 5s)), IsCommitted());
+    cluster_.CloseNode(command);
+    RunFor(9s);
+  }
+}
+
 TEST_F(TtlTest, ATransientLeaderHandsItsTableToAServer) {
   sim::SimNode& worker = cluster_.StartNode("worker", NodeMode::kTransient);
   ASSERT_THAT(Commit(worker, CreateTtlPuts("early", 1, 1s)), IsCommitted());
