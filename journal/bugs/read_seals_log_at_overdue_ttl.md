@@ -2,7 +2,7 @@
 
 # A read seals the log of a paused leader if a TTL is overdue
 
-**Found by** the model-run tester `ttl_memory_fixes`.
+**Open. Found by** the model-run tester `ttl_memory_fixes`.
 
 **How it shows.** A leader was paused for 9 s while a TTL passed. A read of that table on another server sealed its log, although the manual said that a read never does.
 
@@ -10,4 +10,4 @@
 
 **Decision.** The two promises conflict, and the behaviour is unchanged. Without the takeover, reads show the overdue part until a write or the collector's next round. The manual and the changelog now state the exception.
 
-**Test.** `TtlTest.AReadGivesALeaderToATableWithAnOverduePart`.
+**Test.** `TtlTest.AReadGivesALeaderToATableWithAnOverduePart` requires the takeover. The script is an expected failure.
