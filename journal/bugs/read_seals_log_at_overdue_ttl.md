@@ -2,7 +2,7 @@
 
 # A read seals the log of a paused leader if a TTL is overdue
 
-**Open. Found by** the model-run tester `ttl_memory_fixes`.
+**Found by** the model-run tester `ttl_memory_fixes`.
 
 **How it shows.** A leader was paused for 9 s while a TTL passed. A read of that table on another server sealed its log, although the manual said that a read never does.
 

@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """RD1: "A read never seals a log" (docs/protocol.md, A read).
 
 A leader is paused while a TTL of one of its tables passes. Another server then reads another part
