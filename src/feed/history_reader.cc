@@ -224,7 +224,10 @@ Task<Result<EventList>> HistoryReader::CompleteEvents(ShardId shard, pb::ShardPo
       const Status status =
           co_await (IsUnlistedTransfer(event) ? ListTransferredParts(shard, before, event, deadline)
                                               : ListDroppedParts(shard, before, event, deadline));
-      if (!status.ok() && status.code() != StatusCode::kExpired) {
+      // Each call would start the listing of a large table again, and time out like this one.
+      const bool is_too_slow = IsUnlistedTransfer(event) && IsTransient(status.code()) &&
+                               !event.parts().empty() && runtime_.GetTime() >= deadline;
+      if (!status.ok() && status.code() != StatusCode::kExpired && !is_too_slow) {
         co_return status;
       }
       event.set_is_omitted(event.is_omitted() || !status.ok());

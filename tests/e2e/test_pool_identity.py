@@ -3,6 +3,7 @@
 import signal
 
 import pytest
+from backups import pause_process
 from harness import create_files, run_deed, run_node, wait_until
 from pool_objects import PoolObjects
 from sample_pool import copy_objects
@@ -18,7 +19,8 @@ def cluster(start_cluster):
 def copy_pool(cluster):
     """Returns the environment of a copy of the cluster's pool."""
     environment = cluster.env | {"DEED_POOL": "s3://deed/copy"}
-    copy_objects(cluster, cluster.env["DEED_POOL"], environment["DEED_POOL"])
+    with pause_process(cluster.nodes[0]):  # The copy is not atomic.
+        copy_objects(cluster, cluster.env["DEED_POOL"], environment["DEED_POOL"])
     environment.pop("DEED_NODE", None)
     return environment
 
