@@ -24,7 +24,7 @@ constexpr int kCondemnationRoundCount = 3;
 constexpr Duration kRoundSpacing = 100ms;
 constexpr Duration kWithdrawalTimeout = 5s;
 constexpr Duration kDiagnosisTimeout = 5s;
-constexpr size_t kMaxHeadReadsInFlight = 64;
+constexpr size_t kMaxErasureHeadReadCount = 64;
 
 // The tails of these logs may have records from before the request.
 std::set<uint64_t> GetSealedLogIds(const pb::IndexRoot& root) {
@@ -113,7 +113,7 @@ class Erasure {
       co_return Status();
     };
     std::ignore = co_await RunInParallel(pool_.runtime, members.ok() ? members->size() : 0,
-                                         kMaxHeadReadsInFlight, check_member);
+                                         kMaxErasureHeadReadCount, check_member);
     co_return description;
   }
 
