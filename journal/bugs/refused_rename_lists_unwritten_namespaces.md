@@ -19,3 +19,5 @@ and omits it if that is 0. Otherwise a node that may write deletes the marker. S
 **What remains.** There is no marker if an earlier release has answered the operation, if it stays unresolved, or if that PUT fails for 2 s. A view of an absent namespace creates it, as before.
 
 **Tests.** `NamespaceListingTest.OmitsTheNamespacesThatHaveOnlyReceipts` and `ACommitLeavesNoMarkerInTheNamespacesThatItCreates`.
+
+**A changed check.** A fault run on SeaweedFS failed because such a marker, of a refused snapshot's target, remained in the emptied pool. It is as permanent as its binding, so the fault runs now accept it beside an existing binding, like the marker under `created/`.

@@ -142,7 +142,7 @@ def find_excess_keys(cluster: LocalCluster, keys: list[str]) -> list[str]:
                 pass
             case ["registrations", log_id] if log_id in open_log_ids:
                 pass
-            case ["created", *binding] if "/".join(binding) in keys:
+            case ["created" | "unwritten", *binding] if "/".join(binding) in keys:
                 pass
             case ["logs", log_id, _]:
                 slot_keys[log_id].append(key)
