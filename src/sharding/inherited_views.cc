@@ -62,6 +62,15 @@ class SourceViews {
     return epoch;
   }
 
+  // Returns true if a direct source has a view that `inheritance` stands for, also an inherited
+  // one.
+  bool HasSourceView(const pb::View::Inheritance& inheritance) const {
+    return std::ranges::any_of(inheritance.source_shards(), [&](const std::string& shard_name) {
+      const std::vector<pb::View>& views = sources_.at(shard_name).views;
+      return !views.empty() && views.front().position().index() <= inheritance.max_source_index();
+    });
+  }
+
  private:
   struct Source {
     pb::View::Inheritance inheritance;  // Of the latest inquiry.
@@ -134,9 +143,8 @@ void UpdateInheritedView(Runtime& runtime, LogSession& session, ShardLeader& sha
   session.Append({.changes = {std::move(change)}});
 }
 
-}  // namespace
-
-Task<> ReviewInheritedViews(Runtime& runtime, ShardCaller& caller, SessionPointer session) {
+// Returns true if a view has ended while another one still waits for an inherited view.
+Task<bool> ReviewViewsOnce(Runtime& runtime, ShardCaller& caller, SessionPointer session) {
   SourceViews sources(runtime, caller);
   std::vector<std::pair<ShardLeaderPointer, pb::View>> views;
   // An idle shard is not in `active_shards`, and its inherited views must end too.
@@ -153,13 +161,30 @@ Task<> ReviewInheritedViews(Runtime& runtime, ShardCaller& caller, SessionPointe
     }
   }
   co_await sources.ReadSources();
+  bool has_ended_view = false;
+  bool has_waiting_view = false;
   for (const auto& [shard, view] : views) {
     const Epoch min_epoch = sources.GetMinEpoch(view.inheritance());
+    // S117: a chain ends from its start, so that no view outlasts the references of its parts.
+    if (min_epoch == kNoViewEpoch && sources.HasSourceView(view.inheritance())) {
+      has_waiting_view = true;
+      continue;
+    }
     if (min_epoch > view.epoch() &&
         (co_await WaitUntilAppendable(*session, shard, kNoDeadline)).ok()) {
       UpdateInheritedView(runtime, *session, *shard, view, min_epoch);
+      has_ended_view = has_ended_view || min_epoch == kNoViewEpoch;
       co_await Sleep(runtime, Duration::zero());
     }
+  }
+  co_return has_ended_view&& has_waiting_view;
+}
+
+}  // namespace
+
+Task<> ReviewInheritedViews(Runtime& runtime, ShardCaller& caller, SessionPointer session) {
+  while (co_await ReviewViewsOnce(runtime, caller, session)) {
+    co_await Sleep(runtime, Duration::zero());
   }
 }
 
