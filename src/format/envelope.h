@@ -45,6 +45,7 @@ enum class ObjectKind : uint16_t {
   kLossList = 71,
   kGenerationMarker = 72,
   kUnwrittenMarker = 73,
+  kIdRecord = 80,
 };
 
 struct Trailer {
