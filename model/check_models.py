@@ -34,6 +34,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "unloading.pml": [[]],
     "shard_commit.pml": [[]],
     "combined_prepare.pml": [[]],
+    "lock_queue.pml": [[]],
     "shard_cut.pml": [[]],
     "follower.pml": [[]],
     "min_revision.pml": [[]],

@@ -74,13 +74,16 @@ Task<Status> CommitTry::LockShares(TimePoint deadline) {
   Backoff backoff(runtime_, 1ms, 20ms);
   std::optional<ShardId> conflict;
   int conflict_count = 0;
+  ordered_shards_.clear();
   do {
-    DEED_CO_ASSIGN_OR_RETURN(conflict, co_await LockOnce(conflict, deadline));
+    DEED_CO_ASSIGN_OR_RETURN(conflict, co_await LockOnce(deadline));
     if (!conflict) {
       co_return Status();
     }
     Abort();
     ++conflict_count;
+    // Tries that each wait in one busy shard and then fail in another would hardly ever get both.
+    ordered_shards_.insert(*conflict);
     // Shared locks may overlap without end, so the try queues behind them in all its shards.
     for (auto& [shard, share] : shares_) {
       share.expected_versions.clear();
@@ -89,39 +92,36 @@ Task<Status> CommitTry::LockShares(TimePoint deadline) {
         share.lock.set_mode(pb::ShardRequest::BULK);
         share.lock.mutable_scope()->clear_shared_names();
       }
+      if (has_met_key_lock_ && share.lock.key_mode() == pb::ShardRequest::EXCLUSIVE_KEYS) {
+        ordered_shards_.insert(shard);
+      }
     }
   } while (co_await backoff.Wait(deadline));
   co_return MakeError(StatusCode::kUnavailable, "timeout while waiting for a lock in {}",
                       QuoteText(FormatShardName(conflict->namespace_name())));
 }
 
-Task<Result<std::optional<ShardId>>> CommitTry::LockOnce(std::optional<ShardId> first,
-                                                         TimePoint deadline) {
+Task<Result<std::optional<ShardId>>> CommitTry::LockOnce(TimePoint deadline) {
   // The abort of an earlier round may still be on its way, so each round has a new id.
   id_ = ParseBigEndian(ViewBytes(runtime_.GenerateBytes<8>())) | 1;
   home_->active_try_ids().insert(id_);
   read_pin_ = dependencies_.epochs.epoch();  // S17d: the reads follow the pin.
-  std::set<ShardId> locked_shards;
-  std::optional<ShardId> conflict;
-  if (std::exchange(has_met_key_lock_, false) && !has_met_shared_lock_) {
-    DEED_CO_ASSIGN_OR_RETURN(conflict, co_await LockKeysInOrder(locked_shards, deadline));
-  } else if (first) {
-    DEED_CO_ASSIGN_OR_RETURN(const bool is_locked, co_await LockShare(*first, shares_.at(*first),
-                                                                      /*waits=*/true, deadline));
-    conflict = is_locked ? std::nullopt : first;
-    locked_shards.insert(*first);
-  }
-  if (conflict) {
+  has_met_key_lock_ = false;
+  DEED_CO_ASSIGN_OR_RETURN(std::optional<ShardId> conflict, co_await LockInOrder(deadline));
+  if (conflict) {  // It may wait there only without other locks.
+    ordered_shards_.clear();
     co_return conflict;
   }
   const bool is_sole_lock = std::ranges::count_if(shares_, [](const auto& entry) {
                               return !entry.second.is_lock_deferred();
                             }) == 1;
   const auto lock = [&](const ShardId& shard, ShardShare& share) -> Task<Status> {
-    if (!locked_shards.contains(shard) && !share.is_lock_deferred()) {
+    if (!ordered_shards_.contains(shard) && !share.is_lock_deferred()) {
       DEED_CO_ASSIGN_OR_RETURN(const bool is_locked,
                                co_await LockShare(shard, share, is_sole_lock, deadline));
-      conflict = is_locked ? conflict : shard;
+      if (!is_locked && (!conflict || shard < *conflict)) {
+        conflict = shard;
+      }
     }
     co_return Status();
   };
@@ -129,23 +129,18 @@ Task<Result<std::optional<ShardId>>> CommitTry::LockOnce(std::optional<ShardId> 
   co_return conflict;
 }
 
-// Tries that each wait for one busy key and then fail at another would hardly ever get both.
-Task<Result<std::optional<ShardId>>> CommitTry::LockKeysInOrder(std::set<ShardId>& locked_shards,
-                                                                TimePoint deadline) {
-  runtime_.Count<"shard.ordered_lock_rounds">();
-  for (auto& [shard, share] : shares_) {
-    if (share.lock.key_mode() != pb::ShardRequest::EXCLUSIVE_KEYS) {
-      continue;
-    }
+Task<Result<std::optional<ShardId>>> CommitTry::LockInOrder(TimePoint deadline) {
+  runtime_.Count<"shard.ordered_lock_rounds">(ordered_shards_.size() > 1 ? 1 : 0);
+  for (const ShardId& shard : ordered_shards_) {
+    ShardShare& share = shares_.at(shard);
     share.lock.set_waits_for_keys(true);
     const Result<bool> is_locked =
-        co_await LockShare(shard, share, /*waits=*/locked_shards.empty(), deadline);
+        co_await LockShare(shard, share, /*waits=*/shard == *ordered_shards_.begin(), deadline);
     share.lock.clear_waits_for_keys();
     DEED_CO_RETURN_IF_ERROR(is_locked.status());
     if (!*is_locked) {
       co_return std::optional(shard);
     }
-    locked_shards.insert(shard);
   }
   co_return std::optional<ShardId>();
 }

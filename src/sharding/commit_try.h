@@ -65,12 +65,10 @@ class CommitTry {
   // The same for the lock of `token`, or for a new one if that is 0.
   Task<Result<bool>> SendLock(const ShardId& shard, ShardShare& share, bool waits, uint64_t token,
                               TimePoint deadline);
-  // Returns a shard with a conflict, if there is one.
-  Task<Result<std::optional<ShardId>>> LockOnce(std::optional<ShardId> first, TimePoint deadline);
-  // Locks the shares with exclusive key locks in their order, and adds them to `locked_shards`.
-  // Returns a shard with a conflict, if there is one.
-  Task<Result<std::optional<ShardId>>> LockKeysInOrder(std::set<ShardId>& locked_shards,
-                                                       TimePoint deadline);
+  // Returns the first shard with a conflict, if there is one.
+  Task<Result<std::optional<ShardId>>> LockOnce(TimePoint deadline);
+  // The same for `ordered_shards_`, in each of which the try waits (S49).
+  Task<Result<std::optional<ShardId>>> LockInOrder(TimePoint deadline);
   Task<Status> PrepareShare(const ShardId& shard, ShardShare& share, Epoch pin, const Cord& payload,
                             TimePoint deadline);
   Task<Status> SendPrepare(PeerRequest request, ShardShare& share, TimePoint deadline);
@@ -83,6 +81,7 @@ class CommitTry {
   ShareMap shares_;
   uint64_t id_ = 0;  // 0 unless the try is active.
   std::vector<ShardId> contacted_shards_;
+  std::set<ShardId> ordered_shards_;  // Those of earlier conflicts, which the try locks first.
   bool has_met_shared_lock_ = false;
   bool has_met_key_lock_ = false;  // With an exclusive one of its own, in the last round.
   bool is_deferred_lock_refused_ = false;

@@ -198,9 +198,7 @@ class Participant {
     return reply;
   }
 
-  // Returns the token of the queued lock, or 0 for a conflict. A try waits while it holds other
-  // locks only for a try that never does so, or that does so only for the keys of a later shard.
-  // Therefore no tries deadlock.
+  // Returns the token of the queued lock, or 0 for a conflict (S49).
   Task<Result<uint64_t>> QueueLock() {
     const pb::ShardRequest::Lock& lock = lock_step_;
     const auto excludes = [&](const TableLock& other) {
@@ -219,20 +217,25 @@ class Participant {
       DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
     }
     NamespaceFence& fence = shard_->gate().fence();
+    const bool may_queue = lock.waits() || lock.waits_for_keys();
     pb::Scope key_scope;
     while (true) {
       key_scope = GetKeyScope(lock, control_.shard_key_delimiter());
       const bool follows_operation = MustFollowQueuedOperation(key_scope);
+      const bool is_admitted =
+          (lock.is_within_namespace() || !fence.IsActive(runtime_.GetTime())) &&
+          (lock.is_overdue() || shard_->gate().AdmitLock(runtime_.GetTime())) && !follows_operation;
+      const bool meets_bulk_lock = OverlapsBulkLock(lock.scope()) || OverlapsBulkLock(key_scope);
       // A try that may wait queues behind shared locks, so that new ones cannot starve it.
-      if ((lock.is_within_namespace() || !fence.IsActive(runtime_.GetTime())) &&
-          (lock.is_overdue() || shard_->gate().AdmitLock(runtime_.GetTime())) &&
-          !follows_operation &&
-          (lock.waits() ? control_.locks().FindWriter(lock.scope(), excludes)
-                        : control_.locks().FindOverlap(lock.scope(), excludes)) == nullptr &&
-          control_.locks().FindOverlap(key_scope, std::not_fn(IsNamesLock)) == nullptr) {
+      if (is_admitted && !meets_bulk_lock &&
+          (may_queue ? control_.locks().FindWriter(lock.scope(), excludes)
+                     : control_.locks().FindOverlap(lock.scope(), excludes)) == nullptr) {
         break;
       }
-      if (!lock.waits()) {
+      // A cut, a fence or a bulk try may be waiting for the locks that this try already holds.
+      const bool may_wait_in_order = lock.waits_for_keys() && is_admitted &&
+                                     (lock.mode() != pb::ShardRequest::NAMES || !meets_bulk_lock);
+      if (!lock.waits() && !may_wait_in_order) {
         co_return 0;
       }
       DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
@@ -241,8 +244,7 @@ class Participant {
         DEED_CO_RETURN_IF_ERROR(co_await YieldToWaiters());
       }
     }
-    is_key_conflict_ = !lock.waits() && !lock.waits_for_keys() &&
-                       control_.locks().FindOverlap(key_scope, excludes) != nullptr;
+    is_key_conflict_ = !may_queue && control_.locks().FindOverlap(key_scope, excludes) != nullptr;
     if (is_key_conflict_) {
       co_return 0;
     }
@@ -259,8 +261,8 @@ class Participant {
     queued.intent.set_home_shard(lock.home_shard());
     *queued.intent.mutable_scope() = lock.scope();
     AddKeyLocks(key_scope, *queued.intent.mutable_scope());
-    control_.locks().FindOverlap(key_scope, [&](const TableLock& other) {
-      earlier_key_tokens_.insert(other.token);
+    control_.locks().FindOverlap(queued.intent.scope(), [&](const TableLock& other) {
+      earlier_tokens_.insert(other.token);
       return false;
     });
     const uint64_t token = control_.locks().Add(std::move(queued)).token;
@@ -271,6 +273,11 @@ class Participant {
       DEED_CO_RETURN_IF_ERROR(co_await YieldToWaiters());
     }
     co_return token;
+  }
+
+  // Bulk locks are those of all modes except NAMES. They share no name.
+  bool OverlapsBulkLock(const pb::Scope& scope) const {
+    return control_.locks().FindWriter(scope, std::not_fn(IsNamesLock)) != nullptr;
   }
 
   bool HasQueuedOperation() const {
@@ -290,7 +297,7 @@ class Participant {
     const auto is_other = [&](const TableLock& other) {
       return other.token != token &&
              (lock_step_.mode() != pb::ShardRequest::NAMES || other.state != State::kQueued ||
-              earlier_key_tokens_.contains(other.token));
+              earlier_tokens_.contains(other.token));
     };
     while (true) {
       DEED_CO_ASSIGN_OR_RETURN(const TableLock* lock, FindOwnLock(token));
@@ -601,8 +608,8 @@ class Participant {
   const pb::ShardRequest::Lock& lock_step_ =
       step_.has_prepare() ? step_.prepare().lock() : step_.lock();
   ShardControl& control_ = shard_->control();
-  bool is_key_conflict_ = false;           // The reason of the last conflict.
-  std::set<uint64_t> earlier_key_tokens_;  // Of the locks that precede this one at its keys.
+  bool is_key_conflict_ = false;       // The reason of the last conflict.
+  std::set<uint64_t> earlier_tokens_;  // Of the overlapping locks that precede this one.
   const std::shared_ptr<BlockSet> blocks_ = std::make_shared<BlockSet>(&session_.GetCatalogCache());
 };
 
