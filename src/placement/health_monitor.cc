@@ -124,9 +124,7 @@ Task<> HealthMonitor::CheckSuspicion() {
   } else if (was_degraded && !is_store_path_slow_ && IsThreadSlowUnderLoad() &&
              AreMostPeersHealthy()) {
     Degrade(dependencies_.policy.degradation());
-  } else if ((is_store_path_slow_ ||
-              (GetStoreDelay() > tuning_.slow_store_delay && !bandwidth_.IsLoadSurging())) &&
-             co_await IsStorePathAnOutlier()) {
+  } else if (co_await IsStorePathSlow()) {
     is_store_path_slow_ = true;
     Degrade("its requests to the store are far slower than those of its peers");
   } else if (was_degraded) {
@@ -137,6 +135,15 @@ Task<> HealthMonitor::CheckSuspicion() {
     check_delay_ = std::clamp(2 * check_delay_, kMinCheckDelay, kMaxCheckDelay);
     co_await Sleep(runtime_, check_delay_);
   }
+}
+
+Task<bool> HealthMonitor::IsStorePathSlow() {
+  if (!is_store_path_slow_) {
+    co_return GetStoreDelay() > tuning_.slow_store_delay && !bandwidth_.IsLoadSurging() &&
+        co_await IsStorePathAnOutlier();
+  }
+  // One slow request of a witness hides a slow path, so a recovery needs two samples.
+  co_return co_await IsStorePathAnOutlier() || co_await IsStorePathAnOutlier();
 }
 
 Task<> HealthMonitor::CheckNetwork() {

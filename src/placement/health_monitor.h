@@ -55,6 +55,7 @@ class HealthMonitor {
  private:
   void UpdateCapacity(bool was_congested);
   Task<> CheckSuspicion();
+  Task<bool> IsStorePathSlow();
   Task<> CheckNetwork();
   bool IsThreadSlowUnderLoad();
   Task<bool> IsThreadAnOutlier();

@@ -336,5 +336,30 @@ TEST_F(PlacementTest, NodeWithASlowStorePathIsDegradedUntilThePathRecovers) {
   EXPECT_LT(load.max_latency(), 3s);
 }
 
+TEST_F(PlacementTest, OneSlowSampleOfTheWitnessesEndsNoDegradation) {
+  const BackgroundLoad load(first_, "table");
+  cluster_.scheduler().RunFor(5s);
+  cluster_.server().SetFaults({{.client = "first", .latency_multiplier = 30}});
+  ASSERT_TRUE(cluster_.scheduler().RunUntil([&] { return first_.core().IsDegraded(); }, 20s));
+  const auto run_until_next_check = [&] {
+    const auto count_checks = [&] { return cluster_.GetCounters()["node.store_path_checks"]; };
+    const uint64_t count = count_checks();
+    for (int step = 0; step < 4000 && first_.core().IsDegraded(); ++step) {
+      cluster_.scheduler().RunFor(5ms);
+      if (count_checks() > count) {
+        return true;
+      }
+    }
+    return false;
+  };
+  cluster_.scheduler().RunFor(25s);
+  const std::string idle_witness = ListLed(second_).empty() ? "second" : "third";
+  cluster_.server().SetFaults({{.client = "first", .latency_multiplier = 30},
+                               {.client = idle_witness, .latency_multiplier = 10}});
+  ASSERT_TRUE(run_until_next_check());
+  EXPECT_TRUE(run_until_next_check());
+  EXPECT_TRUE(first_.core().IsDegraded());
+}
+
 }  // namespace
 }  // namespace deed
