@@ -68,12 +68,16 @@ Task<> LoadCheck::CheckNamespace(std::string namespace_name, Duration timeout) {
       co_await CheckParts(namespace_name, state, {start_ns, context_.reporter.TakeTimestamp()},
                           context_.GetTime() + timeout);
   const auto is_permitted = [&](const Status& status) {
-    const auto is_released = [&](const CatalogRunPointer& run) {
-      return context_.catalog.IsReleasedAfter(*run, start_ns);
+    const auto is_missing_and_released = [&](const CatalogRunPointer& run) {
+      const auto is_named = [&](int index) {
+        return status.message().find(GetCopyKey(*run, index)) != std::string::npos;
+      };
+      return std::ranges::any_of(std::views::iota(0, run->copies_size()), is_named) &&
+             context_.catalog.IsReleasedAfter(*run, start_ns);
     };
     return status.ok() || IsTransient(status.code()) ||
            (status.code() == StatusCode::kMissingObject &&
-            std::ranges::any_of(state.part_table().runs().GetRuns(), is_released));
+            std::ranges::any_of(state.part_table().runs().GetRuns(), is_missing_and_released));
   };
   context_.reporter.Check(is_permitted(parts_status), "S113: a catalog run of {} is unreadable: {}",
                           namespace_name, parts_status.message());

@@ -165,7 +165,12 @@ Task<Result<Cord>> CatalogReader::ReadAnyCopy(const Extent& extent, TimePoint de
     if (!IsDamage(reply.code())) {
       co_return reply.status();
     }
-    error = error.code() == StatusCode::kMissingObject ? error : reply.status();
+    if (error.code() != StatusCode::kMissingObject) {
+      error =
+          reply.code() == StatusCode::kMissingObject
+              ? MakeError(StatusCode::kMissingObject, "{} does not exist", GetCopyKey(run, index))
+              : reply.status();
+    }
   }
   if (extent.size() == 1 || error.code() == StatusCode::kMissingObject) {
     co_return error;
