@@ -11,6 +11,6 @@ so no record stores it. `--overwrite` does not count it as a difference.
 
 **Cost, by reasoning.** Each run on an export lists the whole namespace, and reads all indexes also with `--prefix`. It keeps about 50 bytes for each part meanwhile.
 
-**What remains.** If merges have replaced all imported parts, a later run may choose another offset. By the code, one merge that states the sequence of an imported part suffices, since its absent source counts as pending. Parts that arrive after the comparison are [not noticed](write_before_restore_repeats_sequence.md).
+**Later fixes.** The comparison [misjudged merged parts](repeated_import_raises_sequences.md), and missed [those that arrived after it](write_before_restore_repeats_sequence.md).
 
 **Test.** `test_import_beside_other_parts_repeats_no_sequence`.

@@ -18,6 +18,7 @@
 #include "catalog/refusal.h"
 #include "catalog/resolved_size.h"
 #include "catalog/restore_history.h"
+#include "catalog/sequence_reservation.h"
 #include "catalog/used_names.h"
 #include "catalog/work_budget.h"
 #include "deed/limits.h"
@@ -157,6 +158,12 @@ class Planner {
     }
     if (input_.exceeds_memory_limit) {
       return RefuseForMemory();
+    }
+    if (IsSequenceReservation(operation_)) {
+      Draft& target = drafts_.at(operation_.drop_fence().namespace_name());
+      target.KeepSequence(operation_.drop_fence().max_copied_sequence());
+      target.MarkWritten();
+      return std::nullopt;
     }
     const auto is_lost = [](const pb::Mutation& mutation) {
       return mutation.has_upload() && !mutation.has_content();

@@ -1,5 +1,7 @@
 #include "migration/import_record.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <map>
 #include <optional>
@@ -24,6 +26,7 @@ constexpr size_t kMarkersPerRemoval = 1000;
 constexpr size_t kMaxRemovalsInFlight = 8;
 constexpr std::string_view kTableMarkerInfix = "/table-";
 constexpr const char* kRetiredSuffix = "-retired";
+constexpr const char* kSequenceOffsetAttribute = "sequence_offset";
 
 // A marker outlasts the erasure of its part, so it does not contain the name.
 std::string ComputeShortDigest(std::string_view text) {
@@ -280,9 +283,38 @@ Task<Result<bool>> ImportRecord::HasRetiredMarker(std::string_view name) const {
   co_return marker.has_value();
 }
 
-Result<Put> ImportRecord::CreateMarker(std::string_view name) const {
+Result<Put> ImportRecord::CreateMarker(std::string_view name, uint64_t sequence_offset) const {
   DEED_ASSIGN_OR_RETURN(Upload upload, PartUploader::CreateEmptyUpload(node_));
-  return Put{marker_namespace_, GetMarkerName(name), std::move(upload)};
+  Put marker{marker_namespace_, GetMarkerName(name), std::move(upload)};
+  if (sequence_offset > 0) {
+    marker.attributes[kSequenceOffsetAttribute] = std::to_string(sequence_offset);
+  }
+  return marker;
+}
+
+Task<Result<ImportRecord::MarkerStates>> ImportRecord::ListMarkerStates() const {
+  MarkerStates states;
+  const auto add_marker = [&](PartInfo marker) {
+    MarkerState state{.is_retired = marker.name.ends_with(kRetiredSuffix)};
+    if (state.is_retired) {
+      marker.name.resize(marker.name.rfind(kRetiredSuffix));
+    }
+    const std::string offset = marker.attributes.value_or(Attributes())[kSequenceOffsetAttribute];
+    if (!offset.empty() && !absl::SimpleAtoi(offset, &state.sequence_offset)) {
+      return MakeError(StatusCode::kCorrupt, "the import marker {} has the {} {}",
+                       QuoteText(marker.name), kSequenceOffsetAttribute, QuoteText(offset));
+    }
+    // A marker precedes the retired one of its name, and overrides it.
+    states.try_emplace(std::hash<std::string>()(marker.name), state);
+    return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await node_.VisitParts(
+      marker_namespace_, {.prefix = marker_prefix_, .include_attributes = true}, add_marker));
+  co_return states;
+}
+
+size_t ImportRecord::HashPartName(std::string_view name) const {
+  return std::hash<std::string>()(GetMarkerName(name));
 }
 
 std::string ImportRecord::GetMarkerName(std::string_view name) const {

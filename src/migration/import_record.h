@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
 #include "base/names.h"
@@ -88,8 +89,17 @@ class ImportRecord {
   // These two make one try.
   Task<Result<bool>> HasMarker(std::string_view name) const;
   Task<Result<bool>> HasRetiredMarker(std::string_view name) const;
-  // Returns a mutation that is refused if the marker exists.
-  Result<Put> CreateMarker(std::string_view name) const;
+  // Returns a mutation that is refused if the marker exists. The part gets `sequence_offset`.
+  Result<Put> CreateMarker(std::string_view name, uint64_t sequence_offset) const;
+
+  struct MarkerState {
+    bool is_retired = false;
+    uint64_t sequence_offset = 0;
+  };
+  using MarkerStates = std::unordered_map<size_t, MarkerState>;  // By HashPartName.
+
+  Task<Result<MarkerStates>> ListMarkerStates() const;
+  size_t HashPartName(std::string_view name) const;
 
  private:
   using MarkerVersions = std::map<std::string, std::string>;  // By name.

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "migration/import.h"
+#include "migration/import_record.h"
 
 namespace deed {
 
@@ -16,9 +17,11 @@ struct ImportSequences {
 bool IsImportedSequence(uint64_t stored_sequence, uint64_t source_sequence);
 
 // Compares the export `source` with the namespace. The offset is the highest one that its parts
-// have there, so shares and repetitions agree. If a part would then get the sequence of another,
-// the offset lifts all sequences of the export above those of the namespace.
+// have or had there, so shares and repetitions agree. If a part would then get the sequence of
+// another, the offset lifts all sequences of the export above those of the namespace. Otherwise it
+// reserves the sequences, unless no part is left to bind.
 Task<Result<ImportSequences>> PlanImportSequences(const NodeClient& node, Source& source,
+                                                  const ImportRecord& record,
                                                   const ImportOptions& options);
 
 }  // namespace deed

@@ -102,7 +102,8 @@ Status PartImporter::CheckAttributes() const {
 Task<Status> PartImporter::PlanProperties(std::optional<NamespaceProperties> properties) {
   is_export_ = true;
   source_properties_ = std::move(properties);
-  DEED_CO_ASSIGN_OR_RETURN(sequences_, co_await PlanImportSequences(node_, source_, options_));
+  DEED_CO_ASSIGN_OR_RETURN(sequences_,
+                           co_await PlanImportSequences(node_, source_, record_, options_));
   co_return Status();
 }
 
@@ -155,7 +156,8 @@ Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
   }
   // S104: the marker refuses the transaction if a concurrent run has imported the name meanwhile.
   if (!has_marker && is_record_complete_) {
-    DEED_CO_ASSIGN_OR_RETURN(mutations.emplace_back(), record_.CreateMarker(part.name));
+    DEED_CO_ASSIGN_OR_RETURN(mutations.emplace_back(),
+                             record_.CreateMarker(part.name, is_skipped ? 0 : sequences_.offset));
   }
   if (!mutations.empty()) {
     DEED_CO_RETURN_IF_ERROR(co_await CommitTableMarker());

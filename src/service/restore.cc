@@ -202,18 +202,30 @@ class Restorer {
     co_return Status();
   }
 
+  // S151: only a comparison that follows this call shows all parts that may have the sequences of
+  // the state.
+  Task<Status> ReserveSourceSequences() {
+    const uint64_t max_sequence = GetMaxSourceSequence(record_.run());
+    co_return std::exchange(needs_reservation_, false) && max_sequence > 0
+        ? co_await ReserveSequences(core_, request_, max_sequence)
+        : Status();
+  }
+
   // S151. Without a restart, the target has no parts of another table.
   Task<Status> PlanSequences() {
     if (!record_.run().restarts() || record_.run().part_count() > 0) {
       co_return Status();
     }
     if (!sequence_offset_) {
+      DEED_CO_RETURN_IF_ERROR(co_await ReserveSourceSequences());
+      const uint64_t target_index =
+          std::max(std::ranges::max(drops_.fence.indexes()), GetMaxSourceSequence(record_.run()));
       const ListOptions all_parts{.limit = kMaxListLimit};
-      DEED_CO_ASSIGN_OR_RETURN(sequence_offset_,
-                               co_await FindSequenceOffset(ListSource(request_.start_after),
-                                                           {runtime_, core_, request_.to_namespace,
-                                                            all_parts, request_.timeout},
-                                                           record_.FindEarlierRestart()));
+      DEED_CO_ASSIGN_OR_RETURN(sequence_offset_, co_await FindSequenceOffset(
+                                                     ListSource(request_.start_after),
+                                                     {runtime_, core_, request_.to_namespace,
+                                                      all_parts, request_.timeout},
+                                                     record_.FindEarlierRestart(), target_index));
     }
     record_.set_sequence_offset(sequence_offset_.value_or(0));
     co_return Status();
@@ -304,6 +316,11 @@ class Restorer {
       DEED_CO_RETURN_IF_ERROR(co_await PlanProperties());
       if (!record_.is_registered()) {  // A request that has failed before this stores nothing.
         DEED_CO_RETURN_IF_ERROR(co_await RegisterRun());
+        continue;
+      }
+      // The first check of the target has kept a restore that it refuses from changing the target.
+      if (needs_reservation_ && record_.ForgetCheckedTarget()) {
+        DEED_CO_RETURN_IF_ERROR(co_await ReserveSourceSequences());
         continue;
       }
       DEED_CO_RETURN_IF_ERROR(co_await PlanSequences());
@@ -570,6 +587,8 @@ class Restorer {
   bool is_complete_ = false;
   bool needs_proof_ = false;  // For one of the selected parts (S175).
   bool has_stale_point_ = false;
+  // S151. A namespace has assigned the sequences of its own states already.
+  bool needs_reservation_ = request_.namespace_name != request_.to_namespace;
   uint64_t bound_count_ = 0;
   size_t max_part_count_ = page_size_;
 };

@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "deed/transaction.h"
@@ -82,6 +83,8 @@ class RestoreRecord {
   std::optional<pb::RestoreRun::CheckedTarget> FindCheckedTarget() const;
   // `revision` must be later than the last Load. The next transaction stores it.
   void RecordCheckedTarget(std::string revision, bool was_empty);
+  // Discards the check of this request. Returns true if there was one.
+  bool ForgetCheckedTarget() { return !std::exchange(checked_target_, {}).revision().empty(); }
   // For the registration and the next transaction. Required after each SelectRun.
   void set_undoes_drop(bool undoes_drop) { run_.set_undoes_drop(undoes_drop); }
 

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "catalog/sequence_reservation.h"
 #include "routing/writes/operation_validation.h"
 
 namespace deed {
@@ -24,8 +25,23 @@ uint64_t GetMaxSourceSequence(const pb::RestoreRun& run) {
   return std::min(max_index, kMaxHttpSequence);
 }
 
+Task<Status> ReserveSequences(NodeCore& core, const RestoreRequest& request,
+                              uint64_t max_sequence) {
+  const SequenceReservation reservation =
+      CreateSequenceReservation(request.to_namespace, max_sequence);
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                           co_await core.Commit({.mutations = reservation.mutations,
+                                                 .timeout = request.timeout,
+                                                 .principal = request.principal},
+                                                /*caller=*/nullptr, &reservation.fence));
+  co_return outcome.kind == OutcomeKind::kCommitted
+      ? Status()
+      : Status(StatusCode::kUnavailable, outcome.message);
+}
+
 Task<Result<uint64_t>> FindSequenceOffset(PartIterator source, PartIterator target,
-                                          const pb::RestoreRun* earlier_restart) {
+                                          const pb::RestoreRun* earlier_restart,
+                                          uint64_t target_index) {
   const std::hash<std::string> hash_name;
   std::vector<std::pair<uint64_t, size_t>> used;  // Each sequence, and the hash of its name.
   while (target.has_more_pages()) {
@@ -54,7 +70,7 @@ Task<Result<uint64_t>> FindSequenceOffset(PartIterator source, PartIterator targ
   while (!used.empty() && source.has_more_pages()) {
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await source.TakePage());
     if (std::ranges::any_of(page, is_repeated)) {
-      co_return used.back().first + kSequenceGap;
+      co_return std::max(used.back().first, target_index) + kSequenceGap;
     }
   }
   co_return offset;

@@ -9,6 +9,7 @@
 #include "catalog/internal_parts.h"
 #include "catalog/key_reservations.h"
 #include "catalog/mutated_namespaces.h"
+#include "catalog/sequence_reservation.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
 #include "sharding/stated_sequences.h"
@@ -209,6 +210,10 @@ void CountShares(const pb::Operation& operation, ShareMap& shares) {
 
 Lock GetNamespaceLock(const pb::Operation& operation, const std::string& namespace_name) {
   Lock lock;
+  if (IsSequenceReservation(operation)) {
+    lock.mutable_scope()->add_prefixes("");
+    return lock;
+  }
   AddDeletionMarkers(operation, namespace_name, lock);
   for (const pb::Mutation& mutation : operation.mutations()) {
     if (mutation.source_namespace() == namespace_name) {

@@ -81,6 +81,48 @@ def test_import_beside_other_parts_repeats_no_sequence(cluster, namespace, tmp_p
     assert list_sequences(cluster, target) == sequences
 
 
+@pytest.mark.parametrize("own_sequence", [1000, 1001])
+@pytest.mark.parametrize("merged_names", [["a1"], ["a1", "a2"]])
+def test_import_continues_after_a_merge(cluster, namespace, tmp_path, own_sequence, merged_names):
+    node, target, export = cluster.nodes[0], namespace + ".copy", tmp_path / "export"
+    publish_with_sequences(cluster, namespace, {"a1": 1000, "a2": 2000, "b": 3000})
+    publish_with_sequences(cluster, target, {"own": own_sequence})
+    cluster.run_deed("export", namespace, export)
+    cluster.run_deed("import", target, export, "--first-import", "--prefix", "a")
+    imported = list_sequences(cluster, target)
+    merge = {"type": "put", "name": "merged", "empty": True, "sequence": imported[merged_names[-1]]}
+    removals = [{"type": "remove", "name": name} for name in merged_names]
+    node.commit(*(each | {"namespace": target} for each in [merge, *removals])).expect(200)
+    publish_parts(node, target, {"later": {}})
+    cluster.run_deed("import", target, export, "--if-removed", "skip", "--first-import")
+    sequences = list_sequences(cluster, target)
+    assert sequences["b"] == imported["a2"] + 1000 < sequences["later"]
+
+
+def test_import_reserves_its_sequences_before_its_first_part(cluster, namespace, tmp_path):
+    target, export = namespace + ".copy", tmp_path / "export"
+    expected = publish_in_descending_order(cluster, namespace)
+    cluster.run_deed("export", namespace, export)
+    for name in expected:  # So the run ends after its comparison.
+        (export / name / "f").write_bytes(b"?")
+    cluster.run_deed("import", target, export, exit_code=1)
+    publish_parts(cluster.nodes[0], target, {"own": {}})
+    assert list_sequences(cluster, target)["own"] > max(expected.values())
+
+
+def test_shares_on_separate_disks_repeat_no_sequence(cluster, namespace, tmp_path):
+    target = namespace + ".copy"
+    source = {f"p{index}": 1000 * index for index in range(1, 17)}
+    publish_with_sequences(cluster, namespace, source)
+    publish_with_sequences(cluster, target, {"own": 8000})
+    view_id = run_json(cluster, "view", "open", namespace)["view_id"]
+    for number in (1, 2):
+        export, share = tmp_path / f"disk{number}", ("--share", f"{number}/2")
+        cluster.run_deed("export", namespace, export, "--view", view_id, *share)
+        cluster.run_deed("import", target, export, "--first-import", *share)
+    assert len(set(list_sequences(cluster, target).values())) == len(source) + 1
+
+
 def test_backup_keeps_sequences(cluster, namespace):
     expected = publish_in_descending_order(cluster, namespace)
     url = f"s3://deed/backup-of-{namespace}"

@@ -1,5 +1,7 @@
 // The sequences of a restored table are unique, and stay small (S151), on virtual time.
 #include <map>
+#include <ranges>
+#include <set>
 
 #include "service/restore.h"
 #include "tests/node/cluster_fixture.h"
@@ -16,7 +18,7 @@ class RestoredSequenceTest : public ::testing::TestWithParam<bool> {
     cluster_.default_config().options.max_shard_count = 2;
     cluster_.default_config().options.split_load = 50;
     node_ = &cluster_.StartNode("first");
-    cluster_.StartNode("second");
+    other_node_ = &cluster_.StartNode("second");
     if (GetParam()) {
       {
         const BackgroundLoad load(*node_, "target");
@@ -41,7 +43,7 @@ class RestoredSequenceTest : public ::testing::TestWithParam<bool> {
   }
 
   PartPage ListTable(const std::string& table) {
-    return *node_->Run(node_->core().ListParts(table, {}, kNoDeadline));
+    return *node_->Run(node_->core().ListParts(table, {.limit = 10'000}, kNoDeadline));
   }
 
   RestoreRequest CreateRequest(const std::string& source, const std::string& target) {
@@ -73,8 +75,44 @@ class RestoredSequenceTest : public ::testing::TestWithParam<bool> {
     return sequences;
   }
 
+  // Gives the source each sequence that the next part of the empty target may get.
+  void FillSourceWithNextSequences(const std::string& source) {
+    const uint64_t used_sequence = InsertPart("target", "dropped", ++fill_count_ * 1'000'000'000);
+    ASSERT_THAT(Commit(*node_, {{Drop{"target"}}}), IsCommitted());
+    std::vector<Mutation> puts;
+    for (uint64_t index = 1; index <= 1500; ++index) {
+      puts.emplace_back(Put{.namespace_name = source,
+                            .name = fmt::format("p{}", index),
+                            .is_empty = true,
+                            .sequence = used_sequence + index});
+    }
+    ASSERT_THAT(Commit(*node_, {std::move(puts)}), IsCommitted());
+  }
+
+  // Runs the restore until `write` has ended too. Only a restore without a restart may be refused.
+  void ExpectUniqueSequences(RestoreRequest request, bool restarts, Future<Result<Outcome>> write) {
+    request.keeps_existing = true;
+    request.restarts = restarts;
+    const Result<RestoreProgress> progress = node_->Run(RestoreParts(
+        node_->runtime(), node_->core(), {}, request, kNoDeadline, SourceAccess::kWrite));
+    ASSERT_THAT(ExpectOutcome(node_->Run(write.Take())), IsCommitted());
+    const auto sequences = ListSequences("target");
+    const auto values = std::views::values(sequences);
+    EXPECT_EQ(std::set(values.begin(), values.end()).size(), sequences.size());
+    const bool is_refused = !restarts && progress.code() == StatusCode::kPreconditionFailed;
+    EXPECT_EQ(sequences.size(), is_refused ? 1 : 1501) << progress.status().message();
+  }
+
+  Task<Result<Outcome>> InsertAfterDelay(Duration delay) {
+    co_await Sleep(node_->runtime(), delay);
+    const Put put{.namespace_name = "target", .name = "own", .is_empty = true};
+    co_return co_await node_->core().Commit({{put}});
+  }
+
   sim::Cluster cluster_{{.latency = kExpressLatency}};
   sim::SimNode* node_ = nullptr;
+  sim::SimNode* other_node_ = nullptr;
+  uint64_t fill_count_ = 0;
 };
 
 TEST_P(RestoredSequenceTest, AWriteDuringARestoreFollowsAllRestoredParts) {
@@ -84,6 +122,53 @@ TEST_P(RestoredSequenceTest, AWriteDuringARestoreFollowsAllRestoredParts) {
   const uint64_t max_sequence = ListSequences("source").rbegin()->second;
   for (const char* name : {"a", "b", "c", "d"}) {
     EXPECT_GT(InsertPart("target", name), max_sequence);
+  }
+}
+
+TEST_P(RestoredSequenceTest, AWriteAtTheStartOfARestoreRepeatsNoSequence) {
+  for (Duration delay = 0ms; delay < 80ms; delay += 8ms) {
+    for (const bool restarts : {false, true}) {
+      const std::string source = fmt::format("source{}", fill_count_);
+      SCOPED_TRACE(source);
+      FillSourceWithNextSequences(source);
+      const RestoreRequest request = CreateRequest(source, "target");
+      ExpectUniqueSequences(request, restarts,
+                            SpawnFuture(node_->tasks(), InsertAfterDelay(delay)));
+    }
+  }
+}
+
+TEST_P(RestoredSequenceTest, AnUndecidedWriteFromBeforeARestoreRepeatsNoSequence) {
+  for (const bool restarts : {false, true}) {
+    const std::string source = fmt::format("source{}", fill_count_);
+    FillSourceWithNextSequences(source);
+    ASSERT_THAT(Publish(*node_, "home", "own"), IsCommitted());
+    ASSERT_THAT(Publish(*other_node_, "slow", source), IsCommitted());
+    other_node_->store().SetInterceptor([](const sim::StoreEvent& event) -> Duration {
+      return event.method == StoreMethod::kPut && !event.is_reply ? 500ms : 0ms;
+    });
+    const Rename move{
+        .namespace_name = "home", .name = "own", .to_name = "own", .to_namespace = "target"};
+    const auto write =
+        SpawnFuture(node_->tasks(), node_->core().Commit({{move, Remove{"slow", source}}}));
+    cluster_.scheduler().RunFor(100ms);
+    ExpectUniqueSequences(CreateRequest(source, "target"), restarts, write);
+    other_node_->store().SetInterceptor(nullptr);
+  }
+}
+
+TEST_P(RestoredSequenceTest, TheFeedShowsOnlyTheRestoredParts) {
+  FillSource(1'000'000'000);
+  std::string revision = ListTable("target").revision;
+  RestoreTable(CreateRequest("source", "target"));
+  for (size_t part_count = 0; part_count < kPartCount;) {
+    const Result<ChangePage> page = node_->Run(node_->core().ReadChanges({"target", revision}));
+    ASSERT_TRUE(page.ok() && !page->changes.empty()) << page.status().message();
+    for (const ChangeEntry& change : page->changes) {
+      EXPECT_EQ(change.added.size(), 10);
+      part_count += change.added.size();
+    }
+    revision = page->revision;
   }
 }
 

@@ -9,9 +9,7 @@ With --control, the merged part comes back by a snapshot instead of an undo.
 """
 
 import os
-import threading
 
-from _assumptions import StoreProxy
 from _backup import (
     IS_CONTROL,
     OperatorDeployment,
@@ -20,23 +18,15 @@ from _backup import (
     finish_command,
     run_main,
 )
-from _backups_helpers import create_source_directory, list_names, merge_parts, report_merged_sources
+from _backups_helpers import (
+    UploadDelayProxy,
+    create_source_directory,
+    list_names,
+    merge_parts,
+    report_merged_sources,
+)
 
 SOURCE_NAMES = ["p1", "p2"]
-
-
-class UploadDelayProxy(StoreProxy):
-    """Holds each request with a body above 1 MiB until `release_event` is set."""
-
-    def __init__(self, endpoint):
-        self.arrival_event, self.release_event = threading.Event(), threading.Event()
-        super().__init__(endpoint)
-
-    def handle_exchange(self, method, target, headers, body):
-        if len(body) > 1 << 20:
-            self.arrival_event.set()
-            self.release_event.wait(60)
-        return self.forward_request(method, target, headers, body)
 
 
 def create_snapshot(namespace, to_namespace):
