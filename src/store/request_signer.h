@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -11,8 +9,7 @@
 
 namespace deed {
 
-// Signs the requests of one client. A log repeats the same few reads many times a second, so their
-// signatures are kept until the timestamp or the credentials change. Not thread-safe.
+// Signs the requests of one client. Not thread-safe.
 class RequestSigner {
  public:
   RequestSigner(std::string region, std::string service)
@@ -24,15 +21,13 @@ class RequestSigner {
                    std::string_view payload_hash, HttpRequestHead& head);
 
  private:
-  std::string BuildAuthorization(const std::string& host, std::string_view payload_hash,
-                                 HttpRequestHead& head);
+  std::string BuildAuthorization(const Credentials& credentials, const std::string& host,
+                                 std::string_view payload_hash, HttpRequestHead& head);
 
   SigningScope scope_;
   SigningKeyCache keys_;
-  Credentials credentials_;
   uint64_t unix_time_s_ = UINT64_MAX;
   std::string timestamp_;
-  absl::flat_hash_map<std::string, std::string> read_authorizations_;  // By the signed text.
 };
 
 }  // namespace deed

@@ -25,6 +25,7 @@ constexpr size_t kLogConnectionCount = 256;
 // The checksum of a smaller body takes less time than two wake-ups of threads.
 constexpr size_t kMinOffloadedChecksumBytes = size_t{2} << 20;
 constexpr size_t kMinOffloadedMd5Bytes = size_t{64} << 10;
+constexpr const char* kReadNonceDirective = "deed-read=";
 
 struct S3Request {
   S3Operation operation;
@@ -197,6 +198,25 @@ class S3Store final : public ObjectStore {
     return put;
   }
 
+  // Returns a Cache-Control value that no other read has (S28).
+  std::string CreateReadNonce() {
+    return absl::StrCat("no-store, ", kReadNonceDirective,
+                        EncodeHex(ViewBytes(runtime_.GenerateBytes<8>())));
+  }
+
+  // S3 copies the requested `cache_control` into a reply with an object. A store need not, so only
+  // the nonce of another read proves that a cache has answered.
+  Status CheckReadNonce(std::string_view cache_control, const HttpResponse& response) {
+    const std::string_view echo = FindHeader(response.headers, "Cache-Control").value_or("");
+    if (cache_control.empty() || !echo.contains(kReadNonceDirective) ||
+        echo.contains(cache_control.substr(cache_control.find(kReadNonceDirective)))) {
+      return {};
+    }
+    runtime_.Count<"store.cached_replies">();
+    return {StatusCode::kUnavailable,
+            "the reply belongs to an earlier read; a proxy caches replies"};
+  }
+
   // `request` must outlive the Task.
   Task<Result<GetReply>> SendGet(const GetRequest& request, TimePoint deadline) {
     runtime_.Count<"store.get_requests">();
@@ -205,20 +225,29 @@ class S3Store final : public ObjectStore {
                   .head = {.method = "GET", .target = BuildObjectTarget(request.key)},
                   .traffic_class = request.traffic_class,
                   .progress = request.progress};
+    // Bulk objects never change. The probe's reads must reach a cache, so that it is refused (S28).
+    std::string cache_control;
+    if (request.traffic_class != TrafficClass::kBulk && !request.key.starts_with("probe/")) {
+      cache_control = CreateReadNonce();
+      get.head.target += "?response-cache-control=" + PercentEncode(cache_control);
+    }
     if (request.range) {
       DEED_CHECK(request.range->length > 0);
       get.head.headers.emplace_back("range", FormatRangeHeader(*request.range));
     }
-    return Execute(std::move(get), deadline, [this, &request](HttpResponse response) {
-      const std::optional<uint64_t> store_time_ms = GetStoreTimeMs(response);
-      HttpHeaders headers = request.returns_headers ? response.headers : HttpHeaders();
-      Result<GetReply> reply = ParseGetResponse(request.range, std::move(response));
-      if (reply.ok()) {
-        reply->store_time_ms = store_time_ms;
-        reply->headers = std::move(headers);
-      }
-      return reply;
-    });
+    return Execute(std::move(get), deadline,
+                   [this, &request, cache_control](HttpResponse response) -> Result<GetReply> {
+                     DEED_RETURN_IF_ERROR(CheckReadNonce(cache_control, response));
+                     const std::optional<uint64_t> store_time_ms = GetStoreTimeMs(response);
+                     HttpHeaders headers =
+                         request.returns_headers ? response.headers : HttpHeaders();
+                     Result<GetReply> reply = ParseGetResponse(request.range, std::move(response));
+                     if (reply.ok()) {
+                       reply->store_time_ms = store_time_ms;
+                       reply->headers = std::move(headers);
+                     }
+                     return reply;
+                   });
   }
 
   std::unique_ptr<CredentialsProvider> CreateSessions() {

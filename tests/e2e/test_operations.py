@@ -161,7 +161,7 @@ def test_reader_without_the_peer_secret_can_read_and_list_the_members(cluster, n
         """Forwards only GET requests to the emulator, and denies the key `secret`."""
 
         def do_GET(self):
-            if self.path.endswith("/secret"):
+            if self.path.partition("?")[0].endswith("/secret"):
                 self.send_error(403)
                 return
             response = send_request(cluster.endpoint, "GET", self.path, None, dict(self.headers))

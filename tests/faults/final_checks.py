@@ -134,6 +134,8 @@ def find_excess_keys(cluster: LocalCluster, keys: list[str]) -> list[str]:
         match key.split("/"):
             case ["pool" | "secret" | "members" | "namespaces" | "probe", *_] | ["logs", _, "head"]:
                 pass
+            case ["fences", log_id] if log_id not in open_log_ids:
+                pass
             case ["unloaded", _]:  # A dropped namespace is listed until its receipts expire.
                 pass
             case ["zonal", *_]:  # A lost bucket keeps its cleanups pending.

@@ -26,7 +26,7 @@ class LeaderProxy(StoreProxy):
     delayed_request = None
 
     def handle_exchange(self, method, target, headers, body):
-        bucket, is_head = get_bucket(target), target.endswith("head")
+        bucket, is_head = get_bucket(target), "/head" in target
         if method == "PUT" and is_head and bucket == EMPTIED_BUCKET and not self.delayed_request:
             self.delayed_request = (method, target, headers, body)
             return None

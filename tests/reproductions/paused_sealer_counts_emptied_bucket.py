@@ -43,7 +43,7 @@ class SuccessorProxy(StoreProxy):
     def handle_exchange(self, method, target, headers, body):
         bucket = get_bucket(target)
         if bucket in ZONAL_BUCKETS and self.log_id and self.log_id in target:
-            if target.endswith("head"):
+            if "/head" in target:
                 if method == "PUT":
                     has_fence.set()
                     has_commit.wait(10)

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """A proxy that starts to drop conditions lets a replaced leader reopen its log, and commit in it.
 
-The leader's proxy delays the write that names a checkpoint, and the reads of the head, while a
-successor takes over and commits a name. It then drops the conditions of writes to that log, so the
-head replaces the fence, and the next segment replaces the seal. With --control, it keeps them.
+The leader's proxy delays the write that names a checkpoint, and the later requests for its log,
+while a successor takes over and commits a name. It then drops the conditions of writes to that log,
+so the head replaces the fence, and the next segment replaces the seal. With --control, it keeps
+them.
 """
 
 import hashlib
@@ -22,6 +23,7 @@ from _log import LogDeployment
 from _losses_helpers import start_isolated_node
 
 has_checkpoint, has_takeover, is_head_written = (threading.Event() for _ in range(3))
+is_seal_replaced = threading.Event()
 
 
 class LeaderProxy(StoreProxy):
@@ -30,12 +32,14 @@ class LeaderProxy(StoreProxy):
     def handle_exchange(self, method, target, headers, body):
         if self.log_prefix is None or self.log_prefix not in target:
             return self.forward_request(method, target, headers, body)
-        is_head = target.endswith("/head")
+        is_head, is_slot = "/head" in target, f"{self.log_prefix}0" in target
         if is_head and method == "PUT":
             has_checkpoint.set()
             has_takeover.wait(60)
-        elif is_head and has_checkpoint.is_set():
+        elif has_checkpoint.is_set():  # Otherwise the leader could find the fence or the seal.
             is_head_written.wait(60)
+            if is_slot and method == "GET":  # The read-back of a slow write would find the seal.
+                is_seal_replaced.wait(2)
         if method == "PUT" and has_takeover.is_set() and not IS_CONTROL:
             status, _ = send_s3_request(
                 self.endpoint, STORE_CREDENTIALS, method, unquote(target), body
@@ -45,6 +49,8 @@ class LeaderProxy(StoreProxy):
             reply = self.forward_request(method, target, headers, body)
         if is_head and method == "PUT":
             is_head_written.set()
+        elif is_slot and method == "PUT" and has_takeover.is_set():
+            is_seal_replaced.set()
         return reply
 
 

@@ -58,7 +58,7 @@ TEST_F(S3RequestTest, VirtualHostStyleMovesBucketIntoHost) {
   options.addressing_style = AddressingStyle::kVirtualHost;
   BlockingStore store(options);
   ASSERT_TRUE(store.Get({.key = "a"}).ok());
-  EXPECT_EQ(server_.GetLastRequest().head.target, "/pool/a");
+  EXPECT_THAT(server_.GetLastRequest().head.target, StartsWith("/pool/a?"));
   EXPECT_THAT(server_.GetLastRequest().GetHeader("Host"), StartsWith("127.0.0.1:"));
   std::ignore = store.IsVersioningEnabled();
   EXPECT_EQ(server_.GetLastRequest().head.target, "/?versioning=");

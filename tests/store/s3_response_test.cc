@@ -1,6 +1,7 @@
 // How the S3 client interprets unusual responses.
 #include <gtest/gtest.h>
 
+#include "net/url.h"
 #include "tests/store/blocking_store.h"
 #include "tests/store/matchers.h"
 #include "tests/store/scripted_server.h"
@@ -153,6 +154,21 @@ TEST_F(S3ResponseTest, ErrorMessageIdentifiesRequestWithoutSecret) {
                     HasSubstr("HTTP 403"), HasSubstr("AccessDenied"), HasSubstr("one\\ntwo"),
                     Not(HasSubstr("top-secret"))));
   EXPECT_THAT(store_.Get({.key = "reset"}), FailsWith(kUnavailable, "reachable"));
+}
+
+TEST_F(S3ResponseTest, RejectsTheReplyToAnEarlierRead) {
+  ASSERT_TRUE(store_.Get({.key = "a"}).ok());
+  const std::string first_target = server_.GetLastRequest().head.target;
+  const std::string echo = *PercentDecode(first_target.substr(first_target.find('=') + 1));
+  server_.SetResponse(200, "old", {{"ETag", "tag"}, {"Cache-Control", echo}});
+  const Result<GetReply> reply = store_.Get({.key = "a"});
+  EXPECT_EQ(reply.code(), kUnavailable);
+  EXPECT_THAT(reply.status().message(), HasSubstr("a proxy caches replies"));
+  EXPECT_NE(server_.GetLastRequest().head.target, first_target);
+
+  // A store may ignore the parameter.
+  server_.SetResponse(200, "new", {{"ETag", "tag"}, {"Cache-Control", "private"}});
+  EXPECT_TRUE(store_.Get({.key = "a"}).ok());
 }
 
 TEST_F(S3ResponseTest, RequiresEtag) {

@@ -21,7 +21,7 @@ struct RecordedRequest {
 };
 
 // An HTTP server that records each request and sends the configured response. It resets the
-// connection for a target that ends with "reset", and never answers one that ends with "stall".
+// connection for a path that ends with "reset", and never answers one that ends with "stall".
 class ScriptedServer {
  public:
   StoreOptions GetOptions() const {
@@ -68,9 +68,10 @@ class ScriptedServer {
     const Cord body = GetValue(co_await exchange.ReadBody(size_t{1} << 20));
     const HttpRequestHead& head = exchange.GetRequest();
     HttpResponse response = RecordRequest({head, std::string(body)});
-    if (head.target.ends_with("stall")) {
+    const std::string path = head.target.substr(0, head.target.find('?'));
+    if (path.ends_with("stall")) {
       co_await exchange.WaitForDisconnect(kNoDeadline);
-    } else if (!head.target.ends_with("reset")) {
+    } else if (!path.ends_with("reset")) {
       std::ignore = co_await exchange.Respond(std::move(response));
     }
   }
