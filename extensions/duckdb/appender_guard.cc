@@ -14,10 +14,6 @@ namespace {
   ThrowUnsupported("an appender or an ADBC ingest outside BEGIN and COMMIT");
 }
 
-bool IsRunningStatement(ClientContext& context) {
-  return context.transaction.GetActiveQuery() != MAXIMUM_QUERY_ID;
-}
-
 class GuardedDefault : public CastExpression {
  public:
   GuardedDefault(LogicalType type, unique_ptr<ParsedExpression> value,
@@ -37,6 +33,10 @@ class GuardedDefault : public CastExpression {
 };
 
 }  // namespace
+
+bool IsRunningStatement(ClientContext& context) {
+  return context.transaction.GetActiveQuery() != MAXIMUM_QUERY_ID;
+}
 
 bool IsAppenderFlush(ClientContext& context) {
   return IsRunningStatement(context) &&

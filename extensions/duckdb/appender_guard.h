@@ -10,6 +10,8 @@
 
 namespace duckdb::deedstore {
 
+bool IsRunningStatement(ClientContext& context);
+
 // Returns true while the connection runs the INSERT statement of a table's appender.
 bool IsAppenderFlush(ClientContext& context);
 

@@ -1,6 +1,5 @@
 #include "extensions/duckdb/commit_statement.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "duckdb/execution/operator/helper/physical_transaction.hpp"
@@ -15,13 +14,6 @@
 namespace duckdb::deedstore {
 namespace {
 
-// A write that fails before its execution does not mark its database as modified.
-bool UsesPool(MetaTransaction& databases) {
-  return std::ranges::any_of(databases.OpenedTransactions(), [](AttachedDatabase& database) {
-    return !database.IsSystem() && database.GetCatalog().GetCatalogType() == kCatalogType;
-  });
-}
-
 class CommitOperator : public PhysicalTransaction {
  public:
   using PhysicalTransaction::PhysicalTransaction;
@@ -29,7 +21,7 @@ class CommitOperator : public PhysicalTransaction {
   SourceResultType GetData(ExecutionContext& context, DataChunk& chunk,
                            OperatorSourceInput& input) const override {
     TransactionContext& transaction = context.client.transaction;
-    if (transaction.IsAutoCommit() || !UsesPool(transaction.ActiveTransaction())) {
+    if (transaction.IsAutoCommit() || !FindUsedPool(transaction.ActiveTransaction())) {
       return PhysicalTransaction::GetData(context, chunk, input);
     }
     // DuckDB now ends the transaction after the pipeline: with a commit only if that has succeeded.
@@ -62,15 +54,27 @@ void ReplaceCommitOperator(OptimizerExtensionInput& /*input*/, unique_ptr<Logica
   }
 }
 
-bool IsRunningCommit(ClientContext& context, const Transaction& transaction) {
-  if (transaction.active_query == MAXIMUM_QUERY_ID) {
-    return false;
+// A write that fails before its execution does not mark its database as modified.
+optional_ptr<AttachedDatabase> FindUsedPool(MetaTransaction& transaction) {
+  for (AttachedDatabase& database : transaction.OpenedTransactions()) {
+    if (!database.IsSystem() && database.GetCatalog().GetCatalogType() == kCatalogType) {
+      return database;
+    }
   }
+  return nullptr;
+}
+
+bool IsTransactionQuery(ClientContext& context, TransactionType type) {
   Parser parser;
   parser.ParseQuery(context.GetCurrentQuery());
   return parser.statements.size() == 1 &&
          parser.statements[0]->type == StatementType::TRANSACTION_STATEMENT &&
-         parser.statements[0]->Cast<TransactionStatement>().info->type == TransactionType::COMMIT;
+         parser.statements[0]->Cast<TransactionStatement>().info->type == type;
+}
+
+bool IsRunningCommit(ClientContext& context, const Transaction& transaction) {
+  return transaction.active_query != MAXIMUM_QUERY_ID &&
+         IsTransactionQuery(context, TransactionType::COMMIT);
 }
 
 void ThrowFailedTransaction() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "duckdb/optimizer/optimizer_extension.hpp"
+#include "duckdb/parser/parsed_data/transaction_info.hpp"
 #include "duckdb/transaction/transaction.hpp"
 
 namespace duckdb::deedstore {
@@ -10,6 +11,11 @@ namespace duckdb::deedstore {
 // commit. It also reports success if it rolls back a failed transaction. This optimizer rule
 // replaces it.
 void ReplaceCommitOperator(OptimizerExtensionInput& input, unique_ptr<LogicalOperator>& plan);
+
+optional_ptr<AttachedDatabase> FindUsedPool(MetaTransaction& transaction);
+
+// Returns true if the running statement, which must exist, is a transaction statement of `type`.
+bool IsTransactionQuery(ClientContext& context, TransactionType type);
 
 // Returns true while the connection runs a COMMIT statement. Without the optimizer, that has
 // DuckDB's own operator.

@@ -8,6 +8,7 @@
 #include "duckdb/planner/operator/logical_simple.hpp"
 #include "duckdb/storage/storage_extension.hpp"
 #include "extensions/duckdb/commit_statement.h"
+#include "extensions/duckdb/connection_state.h"
 #include "extensions/duckdb/part_file_system.h"
 #include "extensions/duckdb/sql_functions.h"
 #include "extensions/duckdb/transaction_manager.h"
@@ -54,6 +55,7 @@ void RegisterExtension(ExtensionLoader& loader) {
   instance.config.optimizer_extensions.emplace_back().optimize_function = PrefixPoolUrl;
   instance.config.optimizer_extensions.emplace_back().optimize_function = ReplaceCommitOperator;
   instance.GetFileSystem().RegisterSubSystem(CreatePartFileSystem());
+  RegisterConnectionStates(instance);
   RegisterSqlFunctions(loader);
 }
 

@@ -8,6 +8,7 @@
 #include "duckdb/planner/operator/logical_projection.hpp"
 #include "duckdb/planner/operator/logical_update.hpp"
 #include "duckdb/storage/table_storage_info.hpp"
+#include "extensions/duckdb/connection_state.h"
 #include "extensions/duckdb/pool_catalog.h"
 #include "extensions/duckdb/table_scan.h"
 
@@ -41,6 +42,7 @@ virtual_column_map_t TableEntry::GetVirtualColumns() const { return GetScanVirtu
 vector<column_t> TableEntry::GetRowIdColumns() const {
   // This is the only call that announces a DELETE or an UPDATE before the optimizer lists the
   // parts.
+  CheckRelationWrite(*transaction_.context.lock());
   transaction_.PauseMerges(*this);
   return GetRowIdColumnIds();
 }

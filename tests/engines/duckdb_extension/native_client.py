@@ -82,6 +82,25 @@ def ingest_with_adbc(attach_sql):
     return errors
 
 
+def repeat_adbc_transaction(attach_sql):
+    """Returns the result of each call from the first commit on."""
+    connection = AdbcConnection(attach_sql)
+    handle = connection.connection
+    assert not connection.run_sql("INSERT INTO t VALUES (1)")
+    assert not connection.call_adbc(
+        "ConnectionSetOption", handle, "adbc.connection.autocommit", "false"
+    )
+    assert not connection.run_sql("UPDATE t SET id = id + 10")
+    assert not connection.run_sql("UPDATE db.t SET id = 2", (ctypes.c_void_p * 8)())
+    errors = [connection.call_adbc("ConnectionCommit", handle) for _ in range(2)]
+    errors.append(connection.run_sql("INSERT INTO t VALUES (100)"))
+    errors.append(connection.call_adbc("ConnectionRollback", handle))
+    errors.append(connection.run_sql("UPDATE t SET id = id + 10"))
+    errors.append(connection.call_adbc("ConnectionCommit", handle))
+    connection.close()
+    return errors
+
+
 def destroy_appender_after_rollback(attach_sql):
     return append_text(attach_sql, b"1", b"ROLLBACK")
 
@@ -159,6 +178,26 @@ def use_relations(attach_sql):
     default = connection.sql("DESCRIBE t").fetchone()[4]
     connection.close()
     return [rows, default]
+
+
+def update_relation(attach_sql):
+    """Returns the error in autocommit mode. The other updates use a later connection too."""
+    from duckdb_connection import duckdb  # noqa: PLC0415
+
+    connection, error_type = connect_python(attach_sql)
+    connection.execute("INSERT INTO t VALUES (1)")
+    increment = {"id": duckdb.ColumnExpression("id") + 10}
+    error = None
+    try:
+        connection.table("t").update(increment)
+    except error_type as exception:
+        error = str(exception)
+    connection.begin().table("t").update(increment)
+    connection.commit()
+    connection.cursor().executemany("UPDATE db.t SET id = id + ?", [[100], [100]])
+    connection.cursor().execute("DELETE FROM db.t WHERE ? = ?", [1, 2])
+    connection.close()
+    return error
 
 
 def drop_table_after_fork(attach_sql):

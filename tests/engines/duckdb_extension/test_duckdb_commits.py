@@ -71,6 +71,34 @@ def test_adbc_ingest_succeeds_only_if_it_commits(store, process):
     assert process.run_sql("FROM t") == [[2]]
 
 
+def test_adbc_connection_stays_in_a_transaction_after_a_failed_commit(store, process):
+    conflict, second_commit, insert, *repetition = run_scenario(store, "repeat_adbc_transaction")
+    assert "deed_conflict" in conflict
+    assert "Nothing was committed" in second_commit
+    assert "please ROLLBACK" in insert
+    assert repetition == [None] * 3
+    assert process.run_sql("FROM t") == [[12]]
+
+
+@pytest.mark.parametrize("begin_sql", ["BEGIN", "START TRANSACTION"])
+def test_transaction_is_repeated_without_a_rollback(attach, process, begin_sql):
+    other = attach()
+    process.run_sql("INSERT INTO t VALUES (1)")
+    process.run_sql(begin_sql)
+    process.run_sql("UPDATE t SET id = id + 10")
+    other.run_sql("UPDATE t SET id = 2")
+    with pytest.raises(SqlError, match="deed_conflict"):
+        process.run_sql("COMMIT")
+    for sql in (begin_sql, "UPDATE t SET id = id + 10", "COMMIT", "INSERT INTO t VALUES (13)"):
+        process.run_sql(sql)
+    assert other.run_sql("FROM t ORDER BY id") == [[12], [13]]
+
+
+def test_update_of_a_relation_needs_a_transaction(store, process):
+    assert "outside BEGIN and COMMIT" in run_scenario(store, "update_relation")
+    assert process.run_sql("FROM t") == [[211]]
+
+
 def test_appender_commits_nothing_after_its_transaction(store, process):
     assert "outside BEGIN and COMMIT" in run_scenario(store, "destroy_appender_after_rollback")
     assert process.run_sql("FROM t") == []

@@ -1,0 +1,100 @@
+#include "extensions/duckdb/connection_state.h"
+
+#include <string_view>
+#include <utility>
+
+#include "duckdb/main/client_context_state.hpp"
+#include "duckdb/main/connection_manager.hpp"
+#include "duckdb/planner/extension_callback.hpp"
+#include "duckdb/transaction/meta_transaction.hpp"
+#include "extensions/duckdb/appender_guard.h"
+#include "extensions/duckdb/commit_statement.h"
+#include "extensions/duckdb/table_definition.h"
+
+namespace duckdb::deedstore {
+namespace {
+
+constexpr const char* kConnectionStateKey = "deed";
+// Only this text shows that the ADBC driver may have started a transaction.
+constexpr std::string_view kAdbcBeginQuery = "START TRANSACTION";
+
+class ConnectionState : public ClientContextState {
+ public:
+  bool has_prepared_statement() const { return has_prepared_statement_; }
+
+  // DuckDB calls this before it plans a statement, but not before it binds a relation.
+  bool CanRequestRebind() override {
+    has_prepared_statement_ = true;
+    return false;
+  }
+
+  void TransactionBegin(MetaTransaction& /*transaction*/, ClientContext& /*context*/) override {
+    has_prepared_statement_ = is_adbc_transaction_ = is_reopened_ = false;
+  }
+
+  void QueryBegin(ClientContext& context) override {
+    // A client that has sent the driver's text itself repeats its transaction without a ROLLBACK.
+    if (std::exchange(is_reopened_, false)) {
+      if (IsTransactionQuery(context, TransactionType::BEGIN_TRANSACTION)) {
+        context.transaction.SetAutoCommit(true);
+      } else {
+        ValidChecker::Invalidate(context.ActiveTransaction(), "The previous commit has failed");
+      }
+    }
+    if (context.transaction.IsAutoCommit()) {
+      is_adbc_transaction_ = context.GetCurrentQuery() == kAdbcBeginQuery;
+    }
+  }
+
+  using ClientContextState::TransactionRollback;
+  void TransactionRollback(MetaTransaction& transaction, ClientContext& /*context*/) override {
+    if (optional_ptr<AttachedDatabase> pool = FindUsedPool(transaction);
+        pool && is_adbc_transaction_) {
+      rolled_back_pool_ = pool->shared_from_this();
+    }
+  }
+
+  using ClientContextState::QueryEnd;
+  void QueryEnd(ClientContext& context, optional_ptr<ErrorData> error) override {
+    const shared_ptr<AttachedDatabase> pool = std::move(rolled_back_pool_);
+    if (pool && error && error->HasError()) {
+      context.transaction.SetAutoCommit(false);
+      context.ActiveTransaction().GetTransaction(*pool);  // So that a further COMMIT fails.
+      is_adbc_transaction_ = is_reopened_ = true;
+    }
+  }
+
+ private:
+  // These three describe the current transaction.
+  bool has_prepared_statement_ = false;
+  bool is_adbc_transaction_ = false;
+  bool is_reopened_ = false;                       // And it has run no statement.
+  shared_ptr<AttachedDatabase> rolled_back_pool_;  // By the running statement.
+};
+
+ConnectionState& GetConnectionState(ClientContext& context) {
+  return *context.registered_state->GetOrCreate<ConnectionState>(kConnectionStateKey);
+}
+
+class ConnectionCallback : public ExtensionCallback {
+ public:
+  void OnConnectionOpened(ClientContext& context) override { GetConnectionState(context); }
+};
+
+}  // namespace
+
+void RegisterConnectionStates(DatabaseInstance& instance) {
+  instance.config.extension_callbacks.push_back(make_uniq<ConnectionCallback>());
+  for (const auto& context : ConnectionManager::Get(instance).GetConnectionList()) {
+    GetConnectionState(*context);
+  }
+}
+
+void CheckRelationWrite(ClientContext& context) {
+  if (context.transaction.IsAutoCommit() && !IsRunningStatement(context) &&
+      !GetConnectionState(context).has_prepared_statement()) {
+    ThrowUnsupported("the update or delete of a relation outside BEGIN and COMMIT");
+  }
+}
+
+}  // namespace duckdb::deedstore
