@@ -52,7 +52,8 @@ bool KeyReservations::QueueOperation(const pb::Operation& operation,
 bool KeyReservations::HasQueuedOperation(const pb::Scope& scope, std::string_view delimiter) const {
   return !reservations_.empty() && std::ranges::any_of(scope.names(), [&](const std::string& name) {
     const auto entry = reservations_.find(GetShardKey(name, delimiter));
-    return entry != reservations_.end() && entry->second.has_queued_operation;
+    return entry != reservations_.end() && entry->second.has_queued_operation &&
+           !std::ranges::binary_search(scope.shared_names(), name);
   });
 }
 

@@ -286,9 +286,10 @@ class Participant {
   }
 
   // An exclusive try would hardly ever find all its keys without a queued operation. So the keys
-  // on which such a try has a lock admit every try, in the order of arrival.
+  // on which such a try has a lock admit every try, in the order of arrival. A try without key
+  // locks reserves no key, so it delays no such operation.
   bool MustFollowQueuedOperation(const pb::Scope& key_scope) const {
-    return lock_step_.key_mode() != pb::ShardRequest::EXCLUSIVE_KEYS && HasQueuedOperation() &&
+    return lock_step_.key_mode() == pb::ShardRequest::SHARED_KEYS && HasQueuedOperation() &&
            control_.locks().FindWriter(key_scope, IsNamesLock) == nullptr;
   }
 
