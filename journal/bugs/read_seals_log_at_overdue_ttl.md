@@ -1,13 +1,17 @@
-**Open.**
+# A read sealed the log of a paused leader if a TTL was overdue
 
-# A read seals the log of a paused leader if a TTL is overdue
+**Found by** the model-run tester `ttl_memory_fixes`. It was never released.
 
-**Found by** the model-run tester `ttl_memory_fixes`.
+**How it showed.** A leader was paused for 9 s while a TTL passed. A read of that table on another server sealed its log, although a read must never do so.
 
-**How it shows.** A leader was paused for 9 s while a TTL passed. A read of that table on another server sealed its log, although the manual said that a read never does.
+**Cause.** The fix of [ttl_does_not_end_without_leader](ttl_does_not_end_without_leader.md) made a read start the takeover, since only a leader ends a TTL.
 
-**Cause.** It is the intended effect of [ttl_does_not_end_without_leader](ttl_does_not_end_without_leader.md). A reader cannot tell a paused leader from a dead one, and only a leader ends a TTL.
+**Fix.** No read starts it. A server's gossip record names one of its shards that have a TTL. A server whose gossip finds that this peer refuses connections has that shard taken over, which seals the log.
+A read then gives the other tables a leader, as it does for any ended term.
 
-**Decision.** The two promises conflict, and the behaviour is unchanged. Without the takeover, reads show the overdue part until a write or the collector's next round. The manual and the changelog now state the exception.
+**Rejected.** Sealing the log of every server that has exited would add takeovers to pools that have no TTL. Letting a read seal only the log of an exited process would have kept an exception to the promise.
 
-**Test.** `TtlTest.AReadGivesALeaderToATableWithAnOverduePart` requires the takeover. The script is an expected failure.
+**Cost.** The TTLs of a leader that is silent, or transient, or has crashed in the two seconds or so before gossip spread its first TTL, end with the next write to the table or the collector's next round, as in 0.5.0.
+A write to the name of a due part still removes it first.
+
+**Tests.** `ExitedLeaderTest`. It replaces `TtlTest.AReadGivesALeaderToATableWithAnOverduePart`, which required that a read seals the log.

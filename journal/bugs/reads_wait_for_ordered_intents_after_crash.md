@@ -8,9 +8,12 @@
 
 **Fix.** The read of one name resolves the try in memory, since it shows no order. For a listing, a node that may write gives the shard a leader, which ends both intents. The timeout of a read-only node names the cause.
 
-**Cost.** Such a listing, also that of `deed ls`, seals the log of a leader that does not answer.
+**Cost.** Such a listing, also that of `deed ls`, seals the log of a leader that does not answer (`listing_seals_log_behind_undecided_intent`).
 
 **What remains** (`read_only_listing_waits_for_ordered_intents`). A read-only node has no right listing until a leader exists. It cannot tell a dead coordinator from a slow one. With the decided part, its listing would lack a lower sequence that may still be bound. Without that part,
 the listing would miss a transaction that other namespaces already show. Deciding the tries of a key in their order would remove the state, but would limit a partition to one two-phase transaction for each store write.
+
+So in this state a listing must seal a log, wait for a leader, or answer wrongly, and only the writers can avoid the state. Another design was examined on paper only: a decided try takes effect once all earlier intents of its keys have,
+which keeps the decisions concurrent. A reader would then have to follow the chain of earlier intents through all their shards and homes, with a proof at each step, also while the leaders are healthy.
 
 **Test.** `OrderedIntentTest` in `tests/node/ordered_intent_test.cc`.

@@ -1,13 +1,14 @@
-**Open.**
+# A removal of scattered parts was refused for its memory
 
-# A removal of scattered parts is refused for its memory
+**Found by** the model-run tester `ttl_memory_fixes`, in the fix of [renames_of_wide_parts_exceed_memory_limit.md](renames_of_wide_parts_exceed_memory_limit.md). It was never released.
 
-**Found by** the model-run tester `ttl_memory_fixes`, in the fix of [renames_of_wide_parts_exceed_memory_limit.md](renames_of_wide_parts_exceed_memory_limit.md). Version 0.5.0 commits it.
+**How it showed.** With a `memory-limit` of 256 MiB, one transaction that removes every 60th of 60,000 flushed parts was refused with `invalid_manifest`. So was a DeleteObjects of these keys.
 
-**Symptom.** With a `memory-limit` of 256 MiB, one transaction that removes every 60th of 60,000 flushed parts is refused with `invalid_manifest`. So is a DeleteObjects of these keys.
+**Cause.** Each name pinned its whole decoded block of 64 KiB, and `OperationPreparer::ReadBlocks` limits the sum.
 
-**Cause.** Each name pins its whole decoded block of 64 KiB, and `OperationPreparer::ReadBlocks` limits the sum.
+**Fix.** The `BlockSet` of such an operation records the names for which it lacks a block, and pins only their entries. Any other use of that block is a miss, which pins it whole, so no stored part can count as absent.
+Each read takes only as many blocks as fit in a 16th of the memory for copied manifests.
 
-**Why the limit stays.** The blocks are really held: 20,000 scattered names would pin 1.3 GB, which ends a node in a container. The refusal is clear and changes nothing.
+**Cost.** Many scattered names take more rounds of reads. A transaction across leaders still pins whole blocks in each participant, which refuses nothing.
 
-**Possible fix, not attempted.** Keep only the entries of each block that the operation can look up. Each lookup of the planner must then be covered, or it would take a stored part for absent.
+**Test.** `SourceManifestTest.OnlyTheManifestsOfScatteredNamesCount`.

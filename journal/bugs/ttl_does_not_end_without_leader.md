@@ -7,8 +7,8 @@
 **Cause.** The write that caused the takeover was planned before the new leader's first expiry pass.
 
 **Fix.** Before a server plans an operation or grants a lock, it removes the due parts among the names involved (`RemoveDueParts`). Removing all due parts at the adoption was rejected, since the first write would wait for scans of the runs.
-A server that reads such a table from the store, and finds a resident part that is 2 s overdue, also gives the table a leader. Without any call, the collector does that, as before.
+The other servers [seal the log of one that has exited](read_seals_log_at_overdue_ttl.md), and a read then gives the table a leader. Without any call, the collector does that, as before.
 
 **Cost.** While a shard may have due parts, each name of an operation is looked up twice. The read that finds the overdue part still returns it.
 
-**Tests.** `TtlTest.TheFirstWriteAfterADowntimeFindsNoDuePart`, `TtlTest.AReadGivesALeaderToATableWithAnOverduePart`, and the idle phase of `deed-sim --engine`.
+**Tests.** `TtlTest.TheFirstWriteAfterADowntimeFindsNoDuePart`, `ExitedLeaderTest`, and the idle phase of `deed-sim --engine`.

@@ -6,6 +6,31 @@
 #include "sorted/bloom_filter.h"
 
 namespace deed {
+namespace {
+
+// Gives the lookup of one name the blocks of one run.
+class NameSource final : public TierSource {
+ public:
+  NameSource(const CatalogRunPointer& run, std::string_view name, BlockSet& blocks)
+      : run_(run), name_(name), blocks_(blocks) {}
+
+  size_t GetRunCount() const override { return 1; }
+  std::string_view GetFirstKey(size_t /*index*/) const override { return run_->first_name(); }
+  std::string_view GetLastKey(size_t /*index*/) const override { return run_->last_name(); }
+  SortedRunIndexPointer FindIndex(size_t /*run_index*/) override {
+    return blocks_.UseBlock(run_, GetIndexRange(*run_)).index;
+  }
+  SortedBlockPointer FindBlock(size_t /*run_index*/, const RunRange& range) override {
+    return blocks_.UseBlockOfName(run_, range, name_);
+  }
+
+ private:
+  const CatalogRunPointer& run_;
+  const std::string_view name_;
+  BlockSet& blocks_;
+};
+
+}  // namespace
 
 PartPointer FindStoredPart(std::span<const CatalogTier> tiers, std::string_view name,
                            BlockSet& blocks) {
@@ -18,7 +43,7 @@ PartPointer FindStoredPart(std::span<const CatalogTier> tiers, std::string_view 
     if (run == tier.runs.end() || !IsInHashRange(**run, name)) {
       continue;
     }
-    CatalogTierSource source({run, 1}, blocks, {});
+    NameSource source(*run, name, blocks);
     if (const TierLookup found = FindInTier(source, kContentSection, name, hash);
         found.state == CursorState::kAtEntry) {
       pb::Part buffer;

@@ -107,6 +107,8 @@ pb::AcknowledgedPosition PeerClient::GetAcknowledgedPosition(const std::string& 
   return result;
 }
 
+bool PeerClient::IsRefusing(const std::string& address) { return GetPeer(address)->is_refusing; }
+
 // A firewall or a wrong address refuses too, but for longer than kExitDetectionPeriod.
 bool PeerClient::AppearsExited(const std::string& address) {
   const PeerPointer peer = GetPeer(address);

@@ -72,6 +72,8 @@ class PeerClient {
   // Returns the log of the node's last reply, with the greatest position heard for it (S97).
   pb::AcknowledgedPosition GetAcknowledgedPosition(const std::string& address);
 
+  // Returns true if the peer has refused the latest connection.
+  bool IsRefusing(const std::string& address);
   // Returns true if the peer answered recently, and now refuses connections.
   bool AppearsExited(const std::string& address);
   // Records that another node has seen this. The peer must refuse this node too.

@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <set>
 #include <tuple>
 #include <utility>
 
+#include "base/names.h"
 #include "catalog/queries.h"
 #include "format/shard_name.h"
 #include "runtime/combinators.h"
@@ -44,6 +46,19 @@ uint64_t GetStateBytes(const ShardLeader& shard) {
     }
   }
   return size_bytes;
+}
+
+// Returns the name of a shard with a TTL, or an empty one. Another than `previous` causes gossip.
+std::string SelectExpiringShard(LogSession& session, const std::string& previous) {
+  const auto has_ttl = [&](const ShardId& id) {
+    return session.Find(id) != nullptr && !IsInternalNamespace(id.namespace_name());
+  };
+  const std::set<ShardId>& shards = session.expiring_shards();
+  if (const ShardId id(previous); shards.contains(id) && has_ttl(id)) {
+    return previous;
+  }
+  const auto shard = std::ranges::find_if(shards, has_ttl);
+  return shard == shards.end() ? std::string() : shard->namespace_name();
 }
 
 bool IsConsolidation(const PlannedMove& move) { return move.request.is_consolidation(); }
@@ -83,6 +98,8 @@ void Balancer::PublishRecord(bool is_exact) {
   if (const SessionPointer session = dependencies_.own_log.GetSession()) {
     record.set_log_id(session->log().value);
     record.set_shard_count(session->shards().size());
+    record.set_expiring_shard(
+        SelectExpiringShard(*session, dependencies_.members.own_record().expiring_shard()));
     for (const auto& [id, traffic] : dependencies_.traffic.shards()) {
       if (const ShardLeaderPointer shard = session->Find(id)) {
         routes.emplace_back(traffic.GetLoad(), HashShard(id), shard->term());
@@ -106,6 +123,7 @@ void Balancer::PublishRecord(bool is_exact) {
   if ((has_new_route && is_complete) || (is_exact && has_other_load) ||
       record.log_id() != previous.log_id() || record.is_draining() != previous.is_draining() ||
       record.is_congested() != previous.is_congested() ||
+      record.expiring_shard() != previous.expiring_shard() ||
       record.is_bandwidth_scarce() != previous.is_bandwidth_scarce() ||
       IsChangeSignificant(previous.load(), record.load()) ||
       IsChangeSignificant(previous.capacity(), record.capacity()) ||

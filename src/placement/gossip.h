@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "peer/peer_client.h"
+#include "placement/leader_directory.h"
 #include "placement/member_table.h"
 #include "placement/placement_tuning.h"
 #include "placement/route_table.h"
@@ -17,13 +18,14 @@ namespace deed {
 class Gossip {
  public:
   Gossip(PoolAccess& pool, uint32_t member_shard_count, const PlacementTuning& tuning,
-         PeerClient& peers, MemberTable& members, RouteTable& routes)
+         PeerClient& peers, MemberTable& members, RouteTable& routes, LeaderDirectory& directory)
       : pool_(pool),
         member_shard_count_(member_shard_count),
         tuning_(tuning),
         peers_(peers),
         members_(members),
-        routes_(routes) {}
+        routes_(routes),
+        directory_(directory) {}
 
   Task<> Run();
 
@@ -50,6 +52,7 @@ class Gossip {
   PeerClient& peers_;
   MemberTable& members_;
   RouteTable& routes_;
+  LeaderDirectory& directory_;
   std::set<std::string> seeds_;  // The addresses of the strangers; see DrawStrangers.
   bool has_news_ = false;
   Condition news_;

@@ -39,7 +39,7 @@ struct PlacementService {
       {pool, identity, policy, members, own_log, peers, tails, bindings, recoveries, conditions},
       routes,
       witnesses};
-  Gossip gossip{pool, member_shard_count, policy.tuning(), peers, members, routes};
+  Gossip gossip{pool, member_shard_count, policy.tuning(), peers, members, routes, directory};
   HealthMonitor health{
       {pool, policy, members, policy.traffic(), gossip, own_log, peers, store_check}};
   Balancer balancer{

@@ -41,7 +41,7 @@ std::string CopyBlockBytes(std::span<const MissingBlock> extent, const Cord& bod
 Result<std::vector<CatalogBlock>> DecodeExtent(std::span<const MissingBlock> extent,
                                                const Cord& body) {
   std::vector<CatalogBlock> blocks;
-  for (const auto& [run, range] : extent) {
+  for (const auto& [run, range, names] : extent) {
     const std::string bytes = CopyBlockBytes(extent, body, range);
     CatalogBlock& block = blocks.emplace_back();
     if (range == GetIndexRange(*run)) {

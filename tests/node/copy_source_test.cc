@@ -91,6 +91,69 @@ TEST_F(CopySourceTest, CloneWithIgnoreMissingCreatesNoSource) {
 }
 
 // The copying node receives the absence of the binding so late that a rename fits in between.
+TEST(SnapshotSourceTest, WritesDoNotWaitWhileTwoSnapshotsReadTheirRuns) {
+  sim::Cluster cluster({.latency = kS3Latency});
+  cluster.default_config().tuning.leader.catalog.flush_bytes = 40'000;
+  cluster.default_config().tuning.placement.min_tenure = 60min;
+  sim::SimNode& leader = cluster.StartNode("leader");
+  sim::SimNode& copier = cluster.StartNode("copier");
+  for (const char* table : {"a", "b"}) {
+    Transaction transaction;
+    for (int index = 0; index < 1000; ++index) {
+      transaction.mutations.emplace_back(
+          Put{.namespace_name = table, .name = fmt::format("z{}", index), .is_empty = true});
+    }
+    ASSERT_THAT(Commit(leader, std::move(transaction)), IsCommitted());
+    ASSERT_THAT(Publish(copier, table + std::string("_copy"), "part"), IsCommitted());
+    ASSERT_THAT(Commit(copier, {{Remove{table + std::string("_copy"), "part"}}}), IsCommitted());
+  }
+  cluster.scheduler().RunFor(3s);
+  cluster.server().SetFaults(
+      {{.key_prefix = "packs/", .methods = {StoreMethod::kGet}, .latency_multiplier = 100}});
+  const BackgroundLoad load(leader, "a");
+  cluster.scheduler().RunFor(500ms);
+  const TimePoint start_time = cluster.scheduler().GetTime();
+  EXPECT_THAT(Commit(copier, {{Snapshot{"a", "a_copy"}, Snapshot{"b", "b_copy"}}}), IsCommitted());
+  EXPECT_GT(cluster.scheduler().GetTime() - start_time, 2s);
+  cluster.scheduler().RunFor(1s);
+  EXPECT_LT(load.max_latency(), 1s);
+  EXPECT_EQ(load.failed_count(), 0);
+  EXPECT_GT(cluster.GetCounters()["shard.briefly_locked_snapshots"], 0);
+  cluster.server().SetFaults({});
+  EXPECT_GT(ListNames(copier, "a_copy").size(), 1000);
+  EXPECT_EQ(ListNames(copier, "b_copy").size(), 1000);
+}
+
+// The writer binds each name in "a" before it does so in "b", in transactions of their own.
+TEST(SnapshotSourceTest, TwoSnapshotsKeepTheOrderOfSeparateCommits) {
+  sim::Cluster cluster({.latency = kExpressLatency});
+  cluster.default_config().tuning.placement.min_tenure = 60min;
+  sim::SimNode& writer = cluster.StartNode("writer");
+  sim::SimNode& other = cluster.StartNode("other");
+  sim::SimNode& copier = cluster.StartNode("copier");
+  ASSERT_THAT(Publish(writer, "a", "first"), IsCommitted());
+  ASSERT_THAT(Publish(other, "b", "first"), IsCommitted());
+  const auto write = [](sim::SimNode& node) -> Task<> {
+    for (int index = 0;; ++index) {
+      const Put put{.namespace_name = index % 2 == 0 ? "a" : "b",
+                    .name = std::to_string(index / 2),
+                    .is_empty = true};
+      EXPECT_THAT(ExpectOutcome(co_await node.core().Commit({{put}})), IsCommitted());
+    }
+  };
+  writer.tasks().Spawn(write(writer));
+  // The reads of the two logs end far apart.
+  cluster.server().SetFaults(
+      {{.methods = {StoreMethod::kGet}, .client = "copier", .latency_multiplier = 20}});
+  for (int index = 0; index < 20; ++index) {
+    const std::string first = fmt::format("copy{}a", index);
+    const std::string second = fmt::format("copy{}b", index);
+    ASSERT_THAT(Commit(copier, {{Snapshot{"a", first}, Snapshot{"b", second}}}), IsCommitted());
+    EXPECT_THAT(ListNames(copier, first).size() - ListNames(copier, second).size(),
+                ::testing::AnyOf(0, 1));
+  }
+}
+
 TEST(AbsentSourceTest, PartThatMovesIntoANewSourceIsClonedOnce) {
   sim::Cluster cluster{{.latency = kS3Latency}};
   sim::SimNode& renaming_node = cluster.StartNode("renaming");

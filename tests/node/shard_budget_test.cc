@@ -1,5 +1,6 @@
 // The shards, the drops and the manifests of a leader stay within its limits, on virtual time.
 #include <functional>
+#include <set>
 
 #include "node/node_components.h"
 #include "service/restore.h"
@@ -161,6 +162,37 @@ TEST_F(SourceManifestTest, TransactionThatDoesNotFitIsRefused) {
   EXPECT_THAT(CommitForEachPart(node, 80, clone), IsCommitted());
   EXPECT_THAT(CommitForEachPart(node, 80, rename), IsCommitted());
   EXPECT_THAT(ListNames(node, "t"), SizeIs(kPartCount));
+}
+
+// The blocks of these names have 6 MB together, and their manifests 0.5 MB.
+TEST_F(SourceManifestTest, OnlyTheManifestsOfScatteredNamesCount) {
+  CatalogTuning& catalog = cluster_.default_config().tuning.leader.catalog;
+  catalog.flush_bytes = 500'000;
+  catalog.cache_bytes = 200'000;
+  catalog.runs.block_bytes = 120'000;
+  sim::SimNode& node = StartLimitedNode();
+  FillTable(node);
+  cluster_.scheduler().RunFor(10s);
+  Transaction removals;
+  Transaction renames;
+  std::set<std::string> expected_names;
+  for (int index = 0; index < kPartCount; ++index) {
+    const std::string name = GetName(index);
+    if (index % 12 == 0) {
+      removals.mutations.emplace_back(Remove{"t", name});
+    } else if (index % 12 == 6) {
+      renames.mutations.emplace_back(Rename{"t", name, name + "-new"});
+      expected_names.insert(name + "-new");
+    } else {
+      expected_names.insert(name);
+    }
+  }
+  EXPECT_THAT(Commit(node, removals), IsCommitted());
+  Transaction colliding = renames;
+  colliding.mutations.emplace_back(Rename{"t", GetName(1), GetName(302)});
+  EXPECT_THAT(Commit(node, colliding), IsRefused(Reason::kAlreadyExists));
+  EXPECT_THAT(Commit(node, renames), IsCommitted());
+  EXPECT_THAT(ListNames(node, "t"), ::testing::ElementsAreArray(expected_names));
 }
 
 TEST_F(SourceManifestTest, ReadsFromAnotherLeaderEndAtTheLimit) {

@@ -626,6 +626,34 @@ TEST_F(TransferTest, TheFeedListsASmallRenameAndExpiresAtALargeOne) {
   }
 }
 
+// The entries of the larger table are below the 32 MiB of other transactions.
+TEST_F(TransferTest, TheFeedListsATransferOnlyUpToEightMib) {
+  cluster_.default_config().options.collector.retention = 2min;
+  StartNodes();
+  for (const size_t part_count : {700, 900}) {
+    const std::string name = fmt::format("table{}", part_count);
+    Transaction transaction;
+    for (size_t index = 0; index < part_count; ++index) {
+      transaction.mutations.emplace_back(
+          Put{.namespace_name = name,
+              .name = fmt::format("p{}", index),
+              .attributes = {{"statistics", std::string(10'000, 'x')}},
+              .is_empty = true});
+    }
+    ASSERT_THAT(Commit(GetNode(), std::move(transaction)), IsCommitted());
+    cluster_.scheduler().RunFor(3s);
+    const ChangeRequest request{
+        name + "_new",
+        GetNode().Run(GetNode().core().ListParts(name + "_new", {}, kNoDeadline))->revision};
+    ASSERT_THAT(Commit(GetNode(), {{RenameNamespace{name, name + "_new"}}}), IsCommitted());
+    const Result<ChangePage> page = nodes_[1]->Run(nodes_[1]->core().ReadChanges(request));
+    ASSERT_EQ(page.code(), part_count == 700 ? StatusCode::kOk : StatusCode::kExpired);
+    if (page.ok()) {
+      EXPECT_EQ(page->changes.at(0).added.size(), part_count);
+    }
+  }
+}
+
 TEST_F(TransferTest, AnErasureReachesAPartThatWasRemovedBeforeTheRename) {
   cluster_.default_config().options.collector.retention = 0s;
   StartNodes();

@@ -47,7 +47,7 @@ def set_fault_rule(deployment, rule):
     send_request(deployment.endpoint, "PUT", "/_emulator/faults", json.dumps(rule))
 
 
-def main(is_read_only=False):
+def main(is_read_only=False, forbids_seal=False):
     findings = []
     with Deployment() as deployment:
         nodes = [
@@ -99,6 +99,8 @@ def main(is_read_only=False):
             print(description)
             if result.returncode != 0 and (is_moved or "not_found" not in result.stderr):
                 findings.append(description)
+            if forbids_seal and "sealing log" in result.stderr:
+                findings.append(f"deed {arguments[0]} has sealed a log")
     report_findings(findings, "the reads did not wait for a leader")
 
 

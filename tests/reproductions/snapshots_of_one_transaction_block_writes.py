@@ -13,21 +13,32 @@ from _shards import run_threads
 
 MAX_LATENCY_S = 2.5
 
-with OperatorDeployment("--latency", "s3") as deployment:
-    nodes = {table: deployment.start_node(f"server-{table}") for table in ("a", "b", "copies")}
-    for table in "ab":
-        fill_table(nodes[table], table, 150_000, attributes={"statistics": "x" * 300})
-    latencies_s = []
 
-    def put_part(_thread_index, step_index):
-        start_time = time.monotonic()
-        commit(nodes["a"], [create_put("a", f"new_{step_index}")], timeout_ms=50_000)
-        latencies_s.append(time.monotonic() - start_time)
+def main(sets_properties=False):
+    with OperatorDeployment("--latency", "s3") as deployment:
+        nodes = {table: deployment.start_node(f"server-{table}") for table in ("a", "b", "copies")}
+        for table in "ab":
+            fill_table(nodes[table], table, 150_000, attributes={"statistics": "x" * 300})
+        latencies_s = []
 
-    snapshots = [create_mutation("snapshot", name, to_namespace=f"copy_{name}") for name in "ab"]
-    with run_threads(1, put_part):
-        for mutations in [[snapshot] for snapshot in snapshots] if IS_CONTROL else [snapshots]:
-            commit_mutations(nodes["copies"], *mutations)
-        time.sleep(1)
-summary = f"the slowest of {len(latencies_s)} inserts into a source took {max(latencies_s):.1f} s"
-report_findings([summary] * (max(latencies_s) > MAX_LATENCY_S), summary)
+        def put_part(_thread_index, step_index):
+            start_time = time.monotonic()
+            commit(nodes["a"], [create_put("a", f"new_{step_index}")], timeout_ms=50_000)
+            latencies_s.append(time.monotonic() - start_time)
+
+        snapshots = [
+            create_mutation("snapshot", name, to_namespace=f"copy_{name}") for name in "ab"
+        ]
+        if sets_properties:
+            snapshots.append(create_mutation("set_properties", "copy_a"))
+        with run_threads(1, put_part):
+            for mutations in [[snapshot] for snapshot in snapshots] if IS_CONTROL else [snapshots]:
+                commit_mutations(nodes["copies"], *mutations)
+            time.sleep(1)
+    latency_s = max(latencies_s)
+    summary = f"the slowest of {len(latencies_s)} inserts into a source took {latency_s:.1f} s"
+    report_findings([summary] * (latency_s > MAX_LATENCY_S), summary)
+
+
+if __name__ == "__main__":
+    main()

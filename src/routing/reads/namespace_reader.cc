@@ -47,13 +47,6 @@ std::optional<pb::Reply> InterceptRead(const NamespaceState& state, const pb::Re
   return ShardControl(request.namespace_name(), state).InterceptRead(request, state);
 }
 
-// S143: a working leader would have removed such a part.
-bool HasOverduePart(const ShardId& id, const NamespaceState& state, const WallClocks& clocks) {
-  const ExpiryIndex::Entries& entries = state.expiry_index().entries();
-  return !entries.empty() && !IsInternalNamespace(id.namespace_name()) &&
-         entries.begin()->first + WallClocks::kMaxLagMs <= clocks.GetLowerBoundMs();
-}
-
 }  // namespace
 
 NamespaceReader::NamespaceReader(PoolAccess& pool, const NodeIdentity& identity,
@@ -113,26 +106,34 @@ Task<Result<bool>> NamespaceReader::HasBinding(std::string namespace_name, TimeP
   co_return GetCurrentTerm(binding.value).term() > 0;
 }
 
-Task<Result<NamespaceReader::AllParts>> NamespaceReader::ReadAllParts(std::string namespace_name,
+Task<Result<NamespaceReader::LoadedTable>> NamespaceReader::LoadTable(std::string namespace_name,
                                                                       TimePoint deadline) {
-  std::shared_ptr<ReplicaLoader> loader = GetLoader(ShardId(namespace_name));
+  const std::shared_ptr<ReplicaLoader> loader = GetLoader(ShardId(namespace_name));
   DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
-  // A cached loader would keep its replica and the tail of its log outside every memory budget.
-  loaders_.erase(ShardId(namespace_name));
   const NamespaceState& state = loader->state();
+  const ShardControl control(namespace_name, state);
   pb::Request listing;
-  listing.set_namespace_name(std::move(namespace_name));
+  listing.set_namespace_name(namespace_name);
   listing.mutable_list();
-  if (InterceptRead(state, listing)) {
+  co_return LoadedTable{.namespace_name = namespace_name,
+                        .parts = state.part_table(),
+                        .last_index = state.last_index(),
+                        .generation = GetCurrentGeneration(control.map()),
+                        .exists = state.last_index() > 0 && !control.properties().is_deleted(),
+                        .is_readable = !control.InterceptRead(listing, state),
+                        .is_split = !control.IsSoleShard()};
+}
+
+Task<Result<NamespaceReader::AllParts>> NamespaceReader::ReadAllParts(LoadedTable table,
+                                                                      TimePoint deadline) {
+  // A cached loader would keep its replica and the tail of its log outside every memory budget.
+  loaders_.erase(ShardId(table.namespace_name));
+  if (!table.is_readable) {
     co_return AllParts{.needs_lock = true};
   }
-  const bool exists = state.last_index() > 0 &&
-                      !ShardControl(listing.namespace_name(), state).properties().is_deleted();
-  const ErasureState erasure = state.part_table().erasure().value_or(ErasureState());
-  PartTable table = state.part_table();
-  loader.reset();
+  const ErasureState erasure = table.parts.erasure().value_or(ErasureState());
   Result<std::vector<PartPointer>> parts =
-      co_await catalog_reader_.ReadParts(std::move(table), {}, deadline);
+      co_await catalog_reader_.ReadParts(std::move(table.parts), {}, deadline);
   if (parts.code() == StatusCode::kMissingObject) {  // Only the leader has the current runs.
     co_return AllParts{.needs_lock = true};
   }
@@ -143,7 +144,7 @@ Task<Result<NamespaceReader::AllParts>> NamespaceReader::ReadAllParts(std::strin
     }
     return std::move(copies);
   });
-  co_return AllParts{.parts = *std::move(parts), .exists = exists};
+  co_return AllParts{.parts = *std::move(parts), .exists = table.exists};
 }
 
 Task<Status> NamespaceReader::ScanRecentParts(std::string namespace_name,
@@ -313,9 +314,8 @@ Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
   const std::shared_ptr<ReplicaLoader> loader = GetLoader(id);
   DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
   // A server adopts a namespace that has no leader, so that later reads are fast again.
-  if (identity_.mode == NodeMode::kServer && loader->binding().exists() &&
-      ((loader->IsTermEnded() && !IsUnloaded(loader->binding().value)) ||
-       HasOverduePart(id, loader->state(), pool_.clocks))) {
+  if (identity_.mode == NodeMode::kServer && loader->binding().exists() && loader->IsTermEnded() &&
+      !IsUnloaded(loader->binding().value)) {
     directory_.EstablishInBackground(id);
   }
   const auto blocks = std::make_shared<BlockSet>(&catalog_reader_.cache());

@@ -28,13 +28,25 @@ class NamespaceReader {
   // Returns false if the namespace has never had a leader, and so no part.
   Task<Result<bool>> HasBinding(std::string namespace_name, TimePoint deadline);
 
-  // Returns all parts of a namespace at one instant, from the store.
+  // Returns the state of a namespace at one instant, from the store. It reads no run.
+  struct LoadedTable {
+    std::string namespace_name;
+    PartTable parts;
+    uint64_t last_index = 0;
+    uint32_t generation = 0;
+    bool exists = false;       // It was written, and is not deleted.
+    bool is_readable = false;  // It has one shard and no intent.
+    bool is_split = false;
+  };
+  Task<Result<LoadedTable>> LoadTable(std::string namespace_name, TimePoint deadline);
+
+  // Returns all parts of that instant.
   struct AllParts {
     std::vector<PartPointer> parts = {};
     bool exists = false;      // It was written, and is not deleted.
     bool needs_lock = false;  // It has several shards or an intent, so nothing was read.
   };
-  Task<Result<AllParts>> ReadAllParts(std::string namespace_name, TimePoint deadline);
+  Task<Result<AllParts>> ReadAllParts(LoadedTable table, TimePoint deadline);
 
   // Visits the recent parts of all shards with bounded memory, until `visit` fails. They are not
   // those of one instant, and lack the runs that were replaced meanwhile.

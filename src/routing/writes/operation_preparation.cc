@@ -10,6 +10,7 @@
 #include "catalog/drop_history.h"
 #include "catalog/key_locks.h"
 #include "format/shard_name.h"
+#include "routing/writes/snapshot_sources.h"
 #include "runtime/combinators.h"
 #include "sharding/stated_sequences.h"
 
@@ -25,12 +26,16 @@ bool HasUnreadSource(const Preparation& preparation, int mutation_index) {
           !preparation.locked_names.contains(mutation.source_namespace()));
 }
 
+bool IsCurrentSource(const pb::Mutation& mutation) {
+  return !mutation.source_namespace().empty() && !mutation.has_source_version();
+}
+
 // S100: two reads of sources show different instants, between which a part can move from one source
 // to the other. Only a sole source, and a version, which never changes, need no lock.
 bool HasSeveralSources(const pb::Operation& operation) {
   std::set<std::pair<std::string_view, std::string_view>> sources;
   for (const pb::Mutation& mutation : operation.mutations()) {
-    if (!mutation.source_namespace().empty() && !mutation.has_source_version()) {
+    if (IsCurrentSource(mutation)) {
       sources.emplace(mutation.source_namespace(), mutation.source_name());
     }
   }
@@ -81,6 +86,15 @@ bool MayKeepReadBytes(const Preparation& preparation, uint64_t size_bytes, uint6
   return size_bytes <= (preparation.is_queued() ? max_bytes : max_bytes / kUnqueuedShareDivisor);
 }
 
+void AddSnapshotSource(const NamespaceReader::AllParts& source, int mutation_index,
+                       Preparation& preparation) {
+  preparation.input.copied_parts[mutation_index] = source.parts;
+  if (!source.exists) {
+    preparation.input.absent_sources.insert(
+        preparation.operation.mutations(mutation_index).source_namespace());
+  }
+}
+
 bool IsUndoableDrop(const pb::Mutation& mutation) {
   return IsDrop(mutation) && !mutation.is_permanent();
 }
@@ -113,8 +127,9 @@ Preparation::Preparation(SessionPointer session, const pb::Request& request)
 void Preparation::ResetBlocks() {
   *input.blocks = BlockSet(&session->GetCatalogCache());
   if (HasUnmeasuredSources(*this)) {
-    input.blocks->LimitFirstRead(1 + session->tuning().max_snapshot_memory_bytes /
-                                         kExpectedMaxBlockBytes);
+    const uint64_t max_bytes = session->tuning().max_snapshot_memory_bytes;
+    input.blocks->LimitMemory(1 + max_bytes / kExpectedMaxBlockBytes,
+                              max_bytes / kUnqueuedShareDivisor);
   }
 }
 
@@ -267,6 +282,7 @@ Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::N
     co_return co_await ReserveSnapshots(preparation, deadline);
   }
   ShardLeaderPointer home = preparation.session->Find(preparation.home_id);
+  DEED_CO_RETURN_IF_ERROR(co_await ReadSeveralSnapshots(preparation, home, deadline));
   DEED_CO_RETURN_IF_ERROR(co_await SelectLockedSources(preparation, deadline));
   DEED_CO_RETURN_IF_ERROR(co_await ReadCopiedParts(preparation, deadline));
   if (preparation.input.exceeds_memory_limit ||
@@ -558,22 +574,52 @@ Task<Status> OperationPreparer::ReadSource(Preparation& preparation, int mutatio
     }
     co_return Status();
   }
-  // The source's leader takes no part in the read, which does not wait for this hint.
-  pb::Request hint;
-  hint.set_namespace_name(mutation.source_namespace());
-  hint.mutable_view_query()->set_announces_snapshot(true);
   TaskScope scope(runtime_);
-  SpawnFuture(scope, reader_.Query(std::move(hint), deadline));
+  AnnounceSnapshot(reader_, mutation.source_namespace(), scope, deadline);
+  DEED_CO_ASSIGN_OR_RETURN(NamespaceReader::LoadedTable table,
+                           co_await reader_.LoadTable(mutation.source_namespace(), deadline));
   DEED_CO_ASSIGN_OR_RETURN(NamespaceReader::AllParts source,
-                           co_await reader_.ReadAllParts(mutation.source_namespace(), deadline));
+                           co_await reader_.ReadAllParts(std::move(table), deadline));
   if (source.needs_lock) {
     runtime_.Count<"shard.locked_snapshot_sources">();
     preparation.locked_names.insert(mutation.source_namespace());
+  } else {
+    AddSnapshotSource(source, mutation_index, preparation);
+  }
+  co_return Status();
+}
+
+// S100. If this reads nothing, the sources are locked until the commit instead.
+Task<Status> OperationPreparer::ReadSeveralSnapshots(Preparation& preparation,
+                                                     ShardLeaderPointer home, TimePoint deadline) {
+  const pb::Operation& operation = preparation.operation;
+  std::set<std::string> names;
+  std::vector<int> indexes;
+  for (int index = 0; index < operation.mutations_size(); ++index) {
+    const pb::Mutation& mutation = operation.mutations(index);
+    if (!IsCurrentSource(mutation)) {
+      continue;
+    }
+    if (!IsSnapshot(mutation) || !HasUnreadSource(preparation, index)) {
+      co_return Status();
+    }
+    names.insert(mutation.source_namespace());
+    indexes.push_back(index);
+  }
+  if (!HasSeveralSources(operation)) {
     co_return Status();
   }
-  preparation.input.copied_parts[mutation_index] = std::move(source.parts);
-  if (!source.exists) {
-    preparation.input.absent_sources.insert(mutation.source_namespace());
+  preparation.ReleaseHeldLocks();
+  preparation.Pin(commit_.epochs.epoch());  // S17d: the reads follow the pin.
+  CommitTry commit_try(commit_, preparation.session, std::move(home));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const SnapshotSources sources,
+      co_await ReadSnapshotSources(runtime_, reader_, commit_try, std::move(names), deadline));
+  if (!sources.empty()) {
+    for (const int index : indexes) {
+      AddSnapshotSource(sources.at(operation.mutations(index).source_namespace()), index,
+                        preparation);
+    }
   }
   co_return Status();
 }

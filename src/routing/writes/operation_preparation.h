@@ -101,6 +101,10 @@ class OperationPreparer {
   Task<Status> ReserveProperties(Preparation& preparation, TimePoint deadline);
   Task<Status> ReserveSnapshots(Preparation& preparation, TimePoint deadline);
   Task<Result<uint64_t>> MeasureSnapshots(const Preparation& preparation, TimePoint deadline);
+  // Reads the sources if there are several, and all are snapshots of namespaces that it does not
+  // mutate.
+  Task<Status> ReadSeveralSnapshots(Preparation& preparation, ShardLeaderPointer home,
+                                    TimePoint deadline);
   Task<Status> SelectLockedSources(Preparation& preparation, TimePoint deadline);
   Task<Status> ConfirmAbsence(const std::vector<std::string>& namespace_names, TimePoint deadline);
   Task<Status> ReadCopiedParts(Preparation& preparation, TimePoint deadline);
