@@ -14,10 +14,6 @@
 
 **Rejected.** Filtering the runs when the pool is opened, or binding the parts in the repair. The operator may have recovered them from a backup and merged them since, which leaves no trace. They would then duplicate rows.
 
-## What has no fix
-
-A compaction of all tiers drops each shadow with every part below it, and a split, a join or a transfer starts one. After the retention period, no object has the name or the manifest of a hidden part.
-The pool then differs from one in which the part was removed only by reference counts in the collector's index, which have neither names nor offsets. So only a backup restores such a part.
-`compaction_forgets_parts_hidden_by_older_join` shows this, and is expected to fail. Release 0.6.0 compacts such runs too, so the upgrade steps ask for the check at once.
+Those runs and bytes [are kept until the repair](compaction_forgets_parts_hidden_by_older_join.md).
 
 **Tests.** The script, `PendingDropTest.FsckNamesTheHiddenPartsThatNoLaterChangeHasReplaced` and `PendingDropTest.ARepairCopiesTheHiddenPartsBeforeItFreesTheirBytes`.

@@ -27,6 +27,8 @@ struct RepairChecks {
   // The file bytes and the receipts in these objects are verified even without `verify_data`.
   std::set<std::string> suspect_keys = {};
   bool has_suspect_manifests = false;  // Likewise, all manifests are verified.
+  // A rebuild of the index may free the hidden parts of these shards.
+  std::set<std::string> shards_with_copied_parts = {};
 };
 
 // What the phases of one consistency check share.

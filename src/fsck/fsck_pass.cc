@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/names.h"
 #include "format/shard_name.h"
 #include "fsck/traced_transfers.h"
 #include "gc/index_correction.h"
@@ -88,6 +89,12 @@ Task<Status> FsckPass::SaveCheckpoint() {
 Task<Status> FsckPass::Trace(const Cut& cut) {
   DEED_CO_RETURN_IF_ERROR(co_await ListObjects(context_, counts_));
   DEED_CO_ASSIGN_OR_RETURN(summary_, co_await TraceReferences(context_, cut, counts_));
+  if (mode() != pb::FsckCheckpoint::CHECK && !summary_.shards_with_hidden_parts.empty()) {  // S116
+    co_return MakeError(StatusCode::kCorrupt,
+                        "a rebuild of the index would free the parts of {} that a join of release "
+                        "0.5.0 has hidden; run `deed repair`",
+                        QuoteText(FormatShardName(*summary_.shards_with_hidden_parts.begin())));
+  }
   co_return lease_.has_checkpoint() ? co_await counts_.PrepareResumableMerge() : Status();
 }
 

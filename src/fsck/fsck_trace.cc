@@ -12,7 +12,6 @@
 #include "catalog/version.h"
 #include "format/shard_name.h"
 #include "fsck/fsck_catalog.h"
-#include "fsck/hidden_parts.h"
 #include "fsck/move_follower.h"
 #include "fsck/placement_check.h"
 #include "fsck/shard_group.h"
@@ -21,6 +20,7 @@
 #include "log/checkpoint.h"
 #include "log/log_evidence.h"
 #include "pool/unloaded_directory.h"
+#include "replica/hidden_parts.h"
 #include "replica/replica_loader.h"
 #include "runtime/combinators.h"
 
@@ -347,14 +347,21 @@ class Tracer {
   }
 
   Task<Status> ReportHiddenParts(const std::string& shard, const NamespaceState& state) {
-    const Result<std::vector<PartPointer>> parts = co_await FindHiddenParts(context_, state);
-    if (!parts.ok()) {  // The scan has just read these runs, so a compaction has replaced them.
-      co_return context_.IsDamage(parts.status()) ? Status() : parts.status();
+    const Result<std::vector<PartPointer>> parts =
+        co_await FindHiddenParts(context_.catalog, state);
+    if (context_.IsDamage(parts.status())) {  // The scan has just read these runs.
+      co_return MakeError(StatusCode::kUnavailable,
+                          "a compaction has replaced catalog runs while they were read")
+          .WithDetail(DividedTrace{});
     }
+    DEED_CO_RETURN_IF_ERROR(parts.status());
     for (const PartPointer& part : *parts) {
+      if (!context_.repair_checks.shards_with_copied_parts.contains(shard)) {
+        summary_.shards_with_hidden_parts.insert(shard);
+      }
       context_.AddProblem({.kind = FsckProblemKind::kHiddenPart,
                            .message = "a join of release 0.5.0 has hidden this part; `deed repair` "
-                                      "copies it, and must precede --rebuild-index",
+                                      "copies it",
                            .namespace_name = shard,
                            .part_name = std::string(part->name()),
                            .part_version = FormatVersion(part->version())});

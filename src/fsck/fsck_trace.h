@@ -26,6 +26,7 @@ struct TraceSummary {
   std::set<LogId> logs_of_unreadable_namespaces;       // As their readable bindings list them.
   std::set<std::string> namespaces_with_lost_binding;  // It is missing, corrupt or outdated.
   std::set<std::string> shards_with_outdated_map;      // They count as unreadable.
+  std::set<std::string> shards_with_hidden_parts;      // The trace omits their references.
   // The intents and the decisions of the readable namespaces, by namespace.
   std::multimap<std::string, PartPointer> transaction_parts;
   std::map<std::string, PartnerTable> partner_tables;  // Those that are not empty.

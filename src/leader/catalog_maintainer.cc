@@ -12,6 +12,7 @@
 #include "catalog/run_inheritance.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
+#include "replica/hidden_parts.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -25,6 +26,8 @@ constexpr Duration kCatalogStepTimeout = 60s;
 constexpr Duration kCatalogRetryDelay = 5s;
 // The try that waits for the scan holds locks in other shards.
 constexpr Duration kMaxPlacementScanWait = 1s;
+// A drop or a publish may have replaced the hidden parts meanwhile.
+constexpr Duration kHiddenPartScanInterval = 5min;
 
 // Returns the position of the latest split, join or transfer, each of which replaces the runs.
 uint64_t GetInheritanceIndex(const ShardLeader& shard) {
@@ -39,8 +42,18 @@ bool MustPurgeBeforeFlush(const ShardLeaderPointer& shard) {
 
 std::span<const CatalogTier> SelectDueTiers(ShardLeader& shard, const CatalogTuning& tuning) {
   const std::set<uint64_t>& busy_tiers = shard.catalog_work().busy_tiers;
-  return SelectCompaction(shard.state().part_table().runs().tiers(),
-                          busy_tiers.empty() ? 0 : *busy_tiers.rbegin(), tuning.compaction);
+  const PartTable& table = shard.state().part_table();
+  return SelectCompaction(table.runs().tiers(),
+                          std::max(busy_tiers.empty() ? 0 : *busy_tiers.rbegin(),
+                                   MayHaveHiddenParts(shard) ? GetLastHidingTier(table) : 0),
+                          tuning.compaction);
+}
+
+Status CheckNoHiddenParts(ShardLeader& shard) {
+  return MayHaveHiddenParts(shard)
+             ? MakeError(StatusCode::kUnavailable, "{} may have hidden parts; run deed repair",
+                         QuoteText(FormatShardName(shard.namespace_name())))
+             : Status();
 }
 
 // Returns the blocks that a merge of recent parts needs.
@@ -55,6 +68,16 @@ std::vector<SortedBlockPointer> DecodeContentBlocks(const SortedRunIndex& index,
 }
 
 }  // namespace
+
+bool MayHaveHiddenParts(ShardLeader& shard) {
+  const PartTable& table = shard.state().part_table();
+  return shard.catalog_work().checked_inheritance_index != GetInheritanceIndex(shard) &&
+         (GetLastHidingTier(table) > 0 || !ListHidingFormerRuns(table).empty());
+}
+
+void ReleaseHiddenParts(ShardLeader& shard) {
+  shard.catalog_work().checked_inheritance_index = GetInheritanceIndex(shard);
+}
 
 CatalogMaintainer::CatalogMaintainer(PoolAccess& pool, const LeaderTuning& tuning, NodeMode mode,
                                      OwnLog& own_log, ReferenceSource& references,
@@ -105,7 +128,8 @@ void CatalogMaintainer::StartDueWork() {
     if (is_flush_due) {
       flushed_shards.push_back(shard);
     }
-    return !StartCompaction(session, shard) && !is_flush_due;
+    const bool is_scan_due = StartHiddenPartScan(*session, shard);
+    return !StartCompaction(session, shard) && !is_flush_due && !is_scan_due;
   });
   if (flushes_.size() == 0) {
     SelectLargestShards(*session, flushed_shards);
@@ -122,6 +146,40 @@ bool CatalogMaintainer::StartCompaction(const SessionPointer& session,
     compactions_.Spawn(ReportFailure(CompactTiers(session, shard, /*rewrites_all=*/false)));
   }
   return is_due || !shard->catalog_work().busy_tiers.empty();
+}
+
+bool CatalogMaintainer::StartHiddenPartScan(const LogSession& session,
+                                            const ShardLeaderPointer& shard) {
+  if (!MayHaveHiddenParts(*shard)) {
+    return false;
+  }
+  // A large record raises the inheritance index before it edits the runs.
+  if (runtime_.GetTime() >= shard->catalog_work().next_hidden_part_scan_time &&
+      session.CanAppend(shard->id()) && compactions_.size() < kMaxRunningCompactionCount) {
+    compactions_.Spawn(ScanForHiddenParts(shard));
+  }
+  return true;
+}
+
+Task<> CatalogMaintainer::ScanForHiddenParts(ShardLeaderPointer shard) {
+  ShardLeader::CatalogWork& work = shard->catalog_work();
+  const uint64_t inheritance_index = GetInheritanceIndex(*shard);
+  work.next_hidden_part_scan_time = kNoDeadline;
+  runtime_.Count<"catalog.hidden_part_scans">();
+  const Result<std::vector<PartPointer>> parts =
+      co_await FindHiddenParts(reader_, shard->state(), /*max_count=*/1);
+  work.next_hidden_part_scan_time = runtime_.GetTime();
+  if (!parts.ok()) {
+    work.next_hidden_part_scan_time += kCatalogRetryDelay;
+  } else if (parts->empty()) {
+    work.checked_inheritance_index = inheritance_index;
+  } else {
+    work.next_hidden_part_scan_time += kHiddenPartScanInterval;
+    GetLogger().error(
+        "a join of release 0.5.0 has hidden parts of {}, such as {}; run `deed repair`, for which "
+        "erasures wait",
+        QuoteText(FormatShardName(shard->namespace_name())), QuoteText(parts->front()->name()));
+  }
 }
 
 // Above the limit of the whole log, every shard is a candidate.
@@ -201,6 +259,7 @@ Task<Status> CatalogMaintainer::RewriteShard(SessionPointer session, ShardLeader
       co_await work.compaction_ended.Wait();
     }
   }
+  DEED_CO_RETURN_IF_ERROR(CheckNoHiddenParts(*shard));
   co_return co_await CompactTiers(session, shard, /*rewrites_all=*/true);
 }
 
@@ -255,6 +314,7 @@ Task<Result<std::optional<std::string>>> CatalogMaintainer::FindMisplacedName(
 Task<Status> CatalogMaintainer::RewriteFormerRuns(SessionPointer session, ShardLeaderPointer shard,
                                                   PartPointer control_part) {
   const uint64_t inheritance_index = GetInheritanceIndex(*shard);
+  DEED_CO_RETURN_IF_ERROR(CheckNoHiddenParts(*shard));
   pb::FormerRuns former;
   ParseControlPart(*control_part, former);
   const auto builder = std::make_shared<CatalogRunBuilder>(tuning_.runs);

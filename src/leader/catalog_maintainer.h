@@ -13,6 +13,13 @@
 
 namespace deed {
 
+// S116. Returns true while `shard` must keep the current and former runs from a join of release
+// 0.5.0, because they have hidden parts or have not been scanned for any.
+bool MayHaveHiddenParts(ShardLeader& shard);
+
+// Lets the compactions and rewrites of this term forget the hidden parts of `shard`.
+void ReleaseHiddenParts(ShardLeader& shard);
+
 // Flushes the resident parts of this node's shards into catalog runs, and compacts those (S113,
 // S115). Each step is one record, which follows the writes of both copies of its runs.
 class CatalogMaintainer {
@@ -30,11 +37,12 @@ class CatalogMaintainer {
   Task<Status> FlushShard(SessionPointer session, ShardLeaderPointer shard);
 
   // Afterwards the runs of the shard have packs of their own, and no entry of a part that was
-  // removed or moved to another shard before the call.
+  // removed or moved to another shard before the call. Fails if it may have hidden parts.
   Task<Status> RewriteShard(SessionPointer session, ShardLeaderPointer shard);
 
   // S117. Replaces the former runs in `control_part` by runs that have packs of their own, and only
-  // the parts that were bound when those left the shard. Fails while a drop is pending.
+  // the parts that were bound when those left the shard. Fails while a drop is pending, and
+  // if the shard may have hidden parts.
   Task<Status> RewriteFormerRuns(SessionPointer session, ShardLeaderPointer shard,
                                  PartPointer control_part);
 
@@ -54,6 +62,9 @@ class CatalogMaintainer {
   void StartDueWork();
   // Returns false if the shard needs no further call until it changes.
   bool StartCompaction(const SessionPointer& session, const ShardLeaderPointer& shard);
+  // The same.
+  bool StartHiddenPartScan(const LogSession& session, const ShardLeaderPointer& shard);
+  Task<> ScanForHiddenParts(ShardLeaderPointer shard);
   void SelectLargestShards(const LogSession& session,
                            std::vector<ShardLeaderPointer>& shards) const;
   Task<> ReportFailure(Task<Status> task);

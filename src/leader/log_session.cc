@@ -126,7 +126,7 @@ void LogSession::StartMaintenance(const ShardLeader& shard) {
   adopted_flushable_bytes_ = std::min(adopted_flushable_bytes_, flushable_bytes_) +
                              shard.state().part_table().flushable_bytes();
   flushable_bytes_ += shard.state().part_table().flushable_bytes();
-  if (!shard.state().part_table().runs().empty() ||
+  if (!shard.state().part_table().runs().empty() || HasFormerRuns(shard.state().part_table()) ||
       shard.state().part_table().IsFlushDue(tuning_.catalog.flush_bytes)) {
     catalog_shards_.insert(shard.id());
   }

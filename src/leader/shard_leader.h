@@ -43,6 +43,9 @@ class ShardLeader {
     std::set<uint64_t> busy_tiers;  // The newest tier of each running compaction.
     Condition compaction_ended;
     PurgeProgress purge;
+    // S116: the split, join or transfer after which no hidden part has needed the shard's runs.
+    std::optional<uint64_t> checked_inheritance_index;
+    TimePoint next_hidden_part_scan_time = {};
   };
 
   // Promotes `replica`.

@@ -10,6 +10,8 @@
 
 #include "catalog/purge_plan.h"
 #include "catalog/run_inheritance.h"
+#include "leader/catalog_maintainer.h"
+#include "replica/hidden_parts.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -98,11 +100,12 @@ class ViewMaintainer {
   }
 
   // S117
-  void ExpireFormerRuns(const ShardLeader& shard) {
+  void ExpireFormerRuns(ShardLeader& shard) {
     const PartTable& table = shard.state().part_table();
     while (const std::optional<pb::FormerRuns> former = FindOldestFormerRuns(table)) {
       if (IsRetained(shard, former->time_ms()) || HasDetachedDrop(table, former->position()) ||
-          shard.views().table().HasLeaseBelow(former->position())) {
+          shard.views().table().HasLeaseBelow(former->position()) ||
+          (MayHideParts(*former) && MayHaveHiddenParts(shard))) {
         return;
       }
       runtime_.Count<"catalog.expired_former_runs">();

@@ -6,6 +6,7 @@
 #include "catalog/internal_parts.h"
 #include "catalog/run_inheritance.h"
 #include "gc/erasure_summary.h"
+#include "leader/catalog_maintainer.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -33,9 +34,9 @@ bool HasEarlierFormerRuns(const ShardLeader& shard, Epoch view_epoch) {
 }
 
 // Returns true if the shard has references that no relocation can move.
-bool HasUnmovableParts(const ShardLeader& shard, Epoch view_epoch) {
+bool HasUnmovableParts(ShardLeader& shard, Epoch view_epoch) {
   return shard.state().part_table().has_drops() || HasEarlierFormerRuns(shard, view_epoch) ||
-         shard.control().AreRunsLocked();
+         shard.control().AreRunsLocked() || MayHaveHiddenParts(shard);
 }
 
 uint64_t GetStagedErasedEpoch(const PartTable& table) {

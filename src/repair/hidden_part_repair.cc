@@ -11,11 +11,11 @@
 #include "catalog/shard_map.h"
 #include "format/keys.h"
 #include "format/shard_name.h"
-#include "fsck/hidden_parts.h"
 #include "leader/catalog_maintainer.h"
 #include "node/node_components.h"
 #include "repair/removed_parts.h"
 #include "repair/repair_node.h"
+#include "replica/hidden_parts.h"
 #include "replica/replica_loader.h"
 
 namespace deed {
@@ -78,8 +78,12 @@ Task<Status> RewriteRunsAsLeader(RepairContext& context, NodeComponents& node, S
   const ShardLeaderPointer leader = node.own_log.Find(shard);
   DEED_CO_RETURN_IF_ERROR(co_await RemoveMisplacedPartsAsLeader(context, *session, leader));
   if (has_hidden_parts) {
-    DEED_CO_RETURN_IF_ERROR(
-        co_await node.own_log.catalog_maintainer().RewriteShard(session, leader));
+    CatalogMaintainer& maintainer = node.own_log.catalog_maintainer();
+    ReleaseHiddenParts(*leader);
+    DEED_CO_RETURN_IF_ERROR(co_await maintainer.RewriteShard(session, leader));
+    for (const PartPointer& part : ListHidingFormerRuns(leader->state().part_table())) {
+      DEED_CO_RETURN_IF_ERROR(co_await maintainer.RewriteFormerRuns(session, leader, part));
+    }
   }
   co_return co_await session->writer().WaitUntilEffective(session->writer().GetAppendedPosition(),
                                                           context.GetDeadline());
@@ -107,7 +111,7 @@ Task<Status> RepairHiddenPartsOfShard(RepairContext& context, std::string shard)
   ReplicaLoader loader(context.pool, context.fsck.tails, ShardId(shard));
   DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context.GetDeadline()));
   DEED_CO_ASSIGN_OR_RETURN(std::vector<PartPointer> hidden_parts,
-                           co_await FindHiddenParts(context.fsck, loader.state()));
+                           co_await FindHiddenParts(context.fsck.catalog, loader.state()));
   DEED_CO_ASSIGN_OR_RETURN(std::vector<PartPointer> misplaced_parts,
                            co_await FindMisplacedParts(context, shard, loader.state()));
   std::vector<UnboundPart> parts;

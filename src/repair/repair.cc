@@ -290,8 +290,14 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
       FsckOptions final_options = fsck_options;
       final_options.rebuild_index = rebuilds_index && !options.is_dry_run;
       final_options.verify_data = options.verify_data;
+      RepairChecks final_checks = checks;
+      for (const FsckProblem& problem : check.problems) {
+        if (problem.kind == FsckProblemKind::kHiddenPart) {
+          final_checks.shards_with_copied_parts.insert(problem.namespace_name);
+        }
+      }
       DEED_CO_ASSIGN_OR_RETURN(
-          check, co_await CheckPool(pool, shard_count, final_options, timeout, checks));
+          check, co_await CheckPool(pool, shard_count, final_options, timeout, final_checks));
     }
     if (options.is_dry_run || (!report.losses.empty() && !options.discards_lost)) {
       break;

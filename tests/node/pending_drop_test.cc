@@ -210,6 +210,20 @@ class PendingDropTest : public ::testing::Test {
     return names;
   }
 
+  // Expects that "p0000" and "p0001" of "table" are hidden, and that a repair copies their bytes.
+  void ExpectRepairOfHiddenParts() {
+    EXPECT_THAT(FindHiddenNames(), ElementsAre("p0000", "p0001"));
+    const Result<RepairReport> report = RepairPool({});
+    ASSERT_TRUE(report.ok()) << report.status().message();
+    EXPECT_THAT(report->losses, IsEmpty());
+    EXPECT_THAT(report->remaining_problems, IsEmpty());
+    RunFor(2min);
+    const std::vector<std::string> copies = ListNames(*node_, kLostNamespace);
+    ASSERT_THAT(copies, SizeIs(2));
+    EXPECT_EQ(ReadContent(kLostNamespace, copies[1]), "tablep0001");
+    EXPECT_THAT(FindProblems(), IsEmpty());
+  }
+
   sim::Cluster cluster_{{.latency = kS3Latency}};
   sim::SimNode* node_ = nullptr;
 };
@@ -384,16 +398,70 @@ TEST_F(PendingDropTest, FsckNamesTheHiddenPartsThatNoLaterChangeHasReplaced) {
 TEST_F(PendingDropTest, ARepairCopiesTheHiddenPartsBeforeItFreesTheirBytes) {
   const std::vector<std::string> names = InsertParts("table", "q", 100);
   HideParts(InsertParts("table", "p", 2), /*flushes_shadows=*/false);
-  const Result<RepairReport> report = RepairPool({});
-  ASSERT_TRUE(report.ok()) << report.status().message();
-  EXPECT_THAT(report->losses, IsEmpty());
-  EXPECT_THAT(report->remaining_problems, IsEmpty());
-  RunFor(2min);
+  ExpectRepairOfHiddenParts();
   EXPECT_EQ(ListNames(*node_, "table"), names);
-  const std::vector<std::string> copies = ListNames(*node_, kLostNamespace);
-  ASSERT_THAT(copies, SizeIs(2));
-  EXPECT_EQ(ReadContent(kLostNamespace, copies[1]), "tablep0001");
-  EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
+TEST_F(PendingDropTest, NoCompactionForgetsAHiddenPart) {
+  const std::vector<std::string> names = InsertParts("table", "q", 20);
+  HideParts(InsertParts("table", "p", 2), /*flushes_shadows=*/true);
+  for (const std::string& name : names) {  // This makes a compaction of all tiers due.
+    ASSERT_THAT(Commit(*node_, {{Remove{"table", name}}}), IsCommitted());
+    FlushShard(GetShard("table", 0));
+  }
+  RunFor(10min);
+  EXPECT_GT(GetCounter("catalog.compactions"), 0);
+  EXPECT_LT(GetShard("table", 0)->state().part_table().runs().tiers().size(), 12);
+  EXPECT_FALSE(node_
+                   ->Run(GetOwnLog().catalog_maintainer().RewriteShard(GetOwnLog().GetSession(),
+                                                                       GetShard("table", 0)))
+                   .ok());
+  ExpectRepairOfHiddenParts();
+}
+
+TEST_F(PendingDropTest, ASplitKeepsTheFormerRunsOfHiddenParts) {
+  InsertParts("table", "q", 100);
+  HideParts(InsertParts("table", "p", 2), /*flushes_shadows=*/false);
+  SplitTable("table");
+  RunFor(1min);
+  cluster_.CrashNode(*node_);
+  node_ = &cluster_.StartNode("node");
+  InsertParts("table", "r", 10);
+  RunFor(10min);
+  ExpectRepairOfHiddenParts();
+  EXPECT_THAT(ListNames(*node_, "table"), SizeIs(110));
+}
+
+TEST_F(PendingDropTest, ARenameKeepsTheFormerRunsOfHiddenParts) {
+  InsertParts("table", "q", 100);
+  HideParts(InsertParts("table", "p", 2), /*flushes_shadows=*/true);
+  ASSERT_THAT(Commit(*node_, {{RenameNamespace{"table", "other"}}}), IsCommitted());
+  RunFor(10min);
+  ExpectRepairOfHiddenParts();
+  EXPECT_THAT(ListNames(*node_, "other"), SizeIs(100));
+}
+
+TEST_F(PendingDropTest, NoRebuildOfTheIndexFreesAHiddenPart) {
+  InsertParts("table", "q", 100);
+  HideParts(InsertParts("table", "p", 2), /*flushes_shadows=*/true);
+  const Result<FsckReport> report =
+      node_->Run(CheckPool(node_->pool(), node_->core().components().settings.member_shard_count(),
+                           {.rebuild_index = true}, 30s));
+  EXPECT_THAT(report.status().message(), ::testing::HasSubstr("run `deed repair`"));
+  RunFor(10min);
+  ExpectRepairOfHiddenParts();
+}
+
+TEST_F(PendingDropTest, TheRunsOfAnEarlierJoinAreReleasedOnceTheyHideNoPart) {
+  InsertParts("table", "q", 100);
+  HideParts(InsertParts("table", "p", 2), /*flushes_shadows=*/true);
+  ASSERT_TRUE(MayHaveHiddenParts(*GetShard("table", 0)));
+  InsertParts("table", "p-visible", 1);  // A drop without a part logs no change.
+  ASSERT_THAT(Commit(*node_, {{Drop{"table", "p"}}}), IsCommitted());
+  ASSERT_THAT(Commit(*node_, {{RenameNamespace{"table", "other"}}}), IsCommitted());
+  RunFor(10min);
+  EXPECT_EQ(GetCounter("catalog.expired_former_runs"), 1);
+  EXPECT_THAT(FindHiddenNames(), IsEmpty());
 }
 
 TEST_F(PendingDropTest, AJoinIgnoresTheMisplacedShadowsOfTheRoot) {

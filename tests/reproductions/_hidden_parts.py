@@ -13,7 +13,7 @@ from _catalog_helpers import (
 from _collector import commit_transaction, list_parts, require_success
 from _deployment import report_findings, wait_until
 from _leads_helpers import select_previous_release
-from _repair import IS_CONTROL, OperatorDeployment, require, start_previous_node
+from _repair import IS_CONTROL, OperatorDeployment, publish, require, start_previous_node
 from _shards import use_store_latency
 
 TABLE = "events"
@@ -50,7 +50,10 @@ def hide_parts(nodes):
 
 def check_repair(deployment, expected_names):
     """Upgrades and repairs the pool, and exits."""
-    node = deployment.start_node("upgraded")
+    node = deployment.start_node("upgraded", "--gc-retention", "1", "--gc-interval", "1")
+    require(publish(node, TABLE, "later", b"data")[0] == 200, "a publish failed")
+    deployment.run_command("fsck", "--rebuild-index")
+    time.sleep(15)  # The retention period of the former runs and of unreferenced bytes ends.
     absent_names = expected_names - set(list_parts(node, TABLE))
     _, check = deployment.run_json("fsck")
     is_reported = any(problem["kind"] == "hidden_part" for problem in check["problems"])

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""B1, UPG1: parts that a join of 0.5.0 has hidden are lost once their catalog runs are rewritten.
+"""B1, UPG1: parts that a join of 0.5.0 has hidden outlast a rewrite of their catalog runs.
 
-Release 0.5.0 splits the table again before the upgrade, and its new shards compact their runs. With
---control, it hides no part.
+Release 0.5.0 splits the table again before the upgrade, and its new shards compact their runs. So
+only the former runs of the root have those parts. With --control, it hides no part.
 """
 
 from _catalog_helpers import create_properties, sum_counter
