@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "catalog/run_inheritance.h"
+#include "format/keys.h"
 #include "fsck/fsck_cut.h"
 #include "fsck/move_follower.h"
 #include "runtime/combinators.h"
@@ -20,8 +21,12 @@ constexpr Duration kMovePollInterval = 1s;
 
 class ShardSweep {
  public:
-  ShardSweep(FsckContext& context, const SweepVisitor& visitor)
-      : context_(context), visitor_(visitor), follower_(context) {}
+  // Each of the `earlier_problems` is reported unless the sweep finds one for the same object.
+  ShardSweep(FsckContext& context, const SweepVisitor& visitor,
+             std::vector<FsckProblem> earlier_problems)
+      : context_(context), visitor_(visitor), follower_(context) {
+    AddMovedProblems(std::move(earlier_problems));
+  }
 
   // A move that could not be read does not end the visit of the shards. It sets move_status().
   Task<Status> Run(std::vector<std::string> shard_names, SweepScope scope) {
@@ -50,6 +55,7 @@ class ShardSweep {
   }
 
   const Status& move_status() const { return move_status_; }
+  bool is_following() const { return is_following_; }
 
  private:
   using ProblemKey = std::tuple<FsckProblemKind, std::string, std::string>;
@@ -150,11 +156,15 @@ class ShardSweep {
   Task<Status> CheckBatch(MovedBatch batch) {
     DEED_CO_ASSIGN_OR_RETURN(std::vector<FsckProblem> problems,
                              co_await visitor_.check_moved(batch));
+    AddMovedProblems(std::move(problems));
+    co_return Status();
+  }
+
+  void AddMovedProblems(std::vector<FsckProblem> problems) {
     for (FsckProblem& problem : problems) {
       const ProblemKey key = GetProblemKey(problem);
       moved_problems_[key] = std::move(problem);
     }
-    co_return Status();
   }
 
   void RecordMoveStatus(const Status& status) {
@@ -188,14 +198,23 @@ class ShardSweep {
 
 Task<Status> SweepShards(FsckContext& context, const std::vector<std::string>& shard_names,
                          SweepScope scope, SweepVisitor visitor) {
+  std::vector<FsckProblem>& problems = context.report.problems;
+  const auto initial_listed_count = std::ssize(problems);
+  const auto initial_count = context.report.problem_count;
+  std::set<std::string> failed_keys;
   for (int try_count = 1;; ++try_count) {
-    ShardSweep sweep(context, visitor);
+    ShardSweep sweep(context, visitor, {problems.begin() + initial_listed_count, problems.end()});
+    problems.resize(initial_listed_count);  // A repeated try finds them again.
+    context.report.problem_count = initial_count;
     DEED_CO_RETURN_IF_ERROR(co_await sweep.Run(shard_names, scope));
     if (!context.IsDamage(sweep.move_status())) {
       co_return sweep.move_status();
     }
-    // The reported damage may be the cause, and a repair needs the report.
-    if (context.report.problem_count > 0) {
+    // A try needs no object that was collected before its start. So these failures are caused by
+    // damage, and a repair needs the report.
+    const bool is_repeated =
+        !failed_keys.emplace(FindObjectKey(sweep.move_status().message())).second;
+    if (context.report.problem_count > 0 && (is_repeated || !sweep.is_following())) {
       co_return Status();
     }
     if (try_count == kMaxSweepTryCount) {

@@ -33,8 +33,8 @@ struct SweepVisitor {
   std::function<Task<Result<std::vector<FsckProblem>>>(const MovedBatch& batch)> check_moved;
 };
 
-// If the collector deletes a segment or a moved run before it is read, and the report has no
-// problem, the sweep starts again. It fails with kUnavailable after five tries.
+// If the collector deletes a segment or a moved run before it is read, the sweep starts again. It
+// fails with kUnavailable after five tries.
 Task<Status> SweepShards(FsckContext& context, const std::vector<std::string>& shard_names,
                          SweepScope scope, SweepVisitor visitor);
 

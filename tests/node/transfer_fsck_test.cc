@@ -150,6 +150,24 @@ TEST_P(FsckMovesTest, StartsAgainIfTheCollectorHasDeletedTheRecordOfAMove) {
   EXPECT_GT(cluster_.GetCounters()["fsck.repeated_sweeps"], 0);
 }
 
+TEST_P(FsckMovesTest, StartsAgainAlthoughItHasFoundAnotherProblem) {
+  ASSERT_THAT(Publish(*node_, "other0", "second", std::string(size_t{4} << 20, 'y')),
+              IsCommitted());
+  const pb::Span span =
+      node_->Run(node_->core().Resolve({"other0", "second"}))->locations->spans[0];
+  const std::string other_key = ObjectId::Decode(span.object_id())->ToKey();
+  ASSERT_TRUE(GetObjects().Corrupt(other_key, span.offset() + 50).ok());
+  ASSERT_TRUE(GetObjects().Corrupt(key_, offset_ + 50).ok());
+  cluster_.default_config().options.collector = {.interval = 1s, .retention = 2s};
+  cluster_.StartNode("collector");
+  pause_duration_ = 10min;
+  const FsckReport report = CheckWithOneMove(true, "verifying parts");
+  EXPECT_THAT(report.problems, ::testing::UnorderedElementsAre(
+                                   ::testing::Field(&FsckProblem::object_key, key_),
+                                   ::testing::Field(&FsckProblem::object_key, other_key)));
+  EXPECT_EQ(report.problem_count, 2);
+}
+
 INSTANTIATE_TEST_SUITE_P(Moves, FsckMovesTest,
                          ::testing::Values(MoveKind::kRenameTable, MoveKind::kExchangeLargeTable,
                                            MoveKind::kRenamePart));
