@@ -256,6 +256,10 @@ void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
     if (header.transaction_time_ms() > header.time_ms()) {
       timeline_.RecordFutureTime(header.transaction_time_ms());
     }
+    if (header.transaction_time_ms() > header.time_ms() + Timeline::kMaxSkewMs) {
+      timeline_.RecordPostdatedRange(header.transaction_time_ms(), header.transaction_time_ms(),
+                                     header.time_ms());
+    }
   }
   if (header.last_index() == 0 && header.own_time_ms() > 0) {
     timeline_.RecordDispute(last_index_, header.time_ms(), header.own_time_ms());

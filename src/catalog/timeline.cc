@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kResolutionMs = 1000;
 // About a day and a half of changes in every second.
 constexpr int kMaxTimelineEntryCount = 1 << 17;
+constexpr int kMaxPostdatedRangeCount = 8;
 
 // Returns the number of entries at or before `time_ms`.
 int CountUntil(const pb::Timeline& timeline, uint64_t time_ms) {
@@ -40,6 +41,9 @@ void Timeline::Advance(uint64_t index, uint64_t time_ms, bool is_move) {
                              time_ms >= dispute.min_time_ms() &&
                              GetLastTimeMs() <= dispute.max_time_ms();
     const int count = CountUntil(message_, time_ms);
+    // Without an earlier entry, the first future ones may be forgotten.
+    RecordPostdatedRange(count == 0 ? time_ms : message_.times_ms(count), GetLastTimeMs(),
+                         count == 0 ? time_ms : message_.times_ms(count - 1));
     const int plausible_count =
         is_disputed ? CountUntil(message_, time_ms + kMaxSkewMs) : message_.times_ms_size();
     if (plausible_count > count) {
@@ -65,6 +69,26 @@ void Timeline::Advance(uint64_t index, uint64_t time_ms, bool is_move) {
 
 void Timeline::RecordFutureTime(uint64_t time_ms) {
   message_.set_max_future_time_ms(std::max(max_future_time_ms(), time_ms));
+}
+
+void Timeline::RecordPostdatedRange(uint64_t min_time_ms, uint64_t max_time_ms,
+                                    uint64_t min_later_time_ms) {
+  auto& ranges = *message_.mutable_postdated_ranges();
+  const auto adjacent = std::ranges::find_if(ranges, [&](const auto& range) {
+    return range.min_time_ms() <= max_time_ms + kMaxSkewMs &&
+           min_time_ms <= range.max_time_ms() + kMaxSkewMs;
+  });
+  const bool is_new = adjacent == ranges.end();
+  pb::Timeline::PostdatedRange& range = is_new ? *ranges.Add() : *adjacent;
+  range.set_min_time_ms(is_new ? min_time_ms : std::min(min_time_ms, range.min_time_ms()));
+  range.set_max_time_ms(std::max(max_time_ms, range.max_time_ms()));
+  range.set_min_later_time_ms(is_new ? min_later_time_ms
+                                     : std::min(min_later_time_ms, range.min_later_time_ms()));
+  if (ranges.size() > kMaxPostdatedRangeCount) {
+    ranges.erase(std::ranges::min_element(ranges, {}, [](const auto& other) {
+      return other.max_time_ms() - other.min_later_time_ms();
+    }));
+  }
 }
 
 void Timeline::RecordDispute(uint64_t index, uint64_t time_ms, uint64_t own_time_ms) {
@@ -119,6 +143,9 @@ void Timeline::Merge(const pb::Timeline& later) {
       std::max(message_.native_change_time_ms(), later.native_change_time_ms()));
   message_.set_has_removal(message_.has_removal() || later.has_removal());
   RecordFutureTime(later.max_future_time_ms());
+  for (const pb::Timeline::PostdatedRange& range : later.postdated_ranges()) {
+    RecordPostdatedRange(range.min_time_ms(), range.max_time_ms(), range.min_later_time_ms());
+  }
   if (later.has_dispute()) {
     AddDispute(later.dispute());
   }
@@ -223,6 +250,13 @@ uint64_t Timeline::GetMinCurrentTimeMs() const {
 
 uint64_t Timeline::GetLastTimeMs() const {
   return message_.times_ms().empty() ? 0 : *message_.times_ms().rbegin();
+}
+
+// The commit time of a transaction across shards may differ from the timestamp of its resolution.
+bool MayFollowPostdatedTime(const pb::Timeline::PostdatedRange& range, uint64_t commit_time_ms,
+                            uint64_t date_ms) {
+  return commit_time_ms + Timeline::kMaxSkewMs >= range.min_later_time_ms() &&
+         date_ms + Timeline::kMaxSkewMs >= range.min_time_ms() && date_ms <= range.max_time_ms();
 }
 
 }  // namespace deed

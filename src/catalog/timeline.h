@@ -25,6 +25,8 @@ class Timeline {
   void Advance(uint64_t index, uint64_t time_ms, bool is_move);
   // Notes that a transaction has the timestamp `time_ms`, which was ahead of the leader's clock.
   void RecordFutureTime(uint64_t time_ms);
+  // Keeps the few ranges that were furthest ahead, and joins those that are adjacent.
+  void RecordPostdatedRange(uint64_t min_time_ms, uint64_t max_time_ms, uint64_t min_later_time_ms);
   // Notes that the transaction at `index` has the timestamp `time_ms` by the store's clock, and
   // that its leader's clock showed `own_time_ms`. Either may be the wrong one.
   void RecordDispute(uint64_t index, uint64_t time_ms, uint64_t own_time_ms);
@@ -83,5 +85,10 @@ class Timeline {
 
   pb::Timeline message_;
 };
+
+// S83. Returns true if a part with `commit_time_ms` may have replaced one of `range` whose commit
+// time is within the second from `date_ms`.
+bool MayFollowPostdatedTime(const pb::Timeline::PostdatedRange& range, uint64_t commit_time_ms,
+                            uint64_t date_ms);
 
 }  // namespace deed
