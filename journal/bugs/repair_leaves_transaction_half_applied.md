@@ -43,8 +43,7 @@ The undo follows the discard, since the lost objects can be restored until then.
 
 ## What stays open
 
-`repair_leaves_moved_part_in_both_namespaces` is expected to fail. Its lost share was the removal, so the rows exist twice, and no intact record names the removed part. An undo would have to remove an intact part, although
-the lost share may have held other rows. The names of the other shares in each intent would let the repair complete this case while the intent is stored. That was not built.
+A lost share that has only removed parts [is repeated](repair_leaves_moved_part_in_both_namespaces.md). One that has bound a part is not.
 
 No record format covers the rest. Let a transaction remove part *a* of one table, and bind *b* in another. Let the retention period pass, so that *a* and all records of the transaction are deleted, and let the store then lose the
 checkpoint that has *b*. No object then has the manifest of *a* or of *b*, so neither direction is possible. Further copies of the checkpoint only raise the number of objects that must be lost.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "catalog/internal_parts.h"
+#include "catalog/part_digest.h"
 #include "catalog/shard_control.h"
 #include "format/shard_name.h"
 #include "repair/salvage_edit.h"
@@ -86,6 +87,54 @@ Result<std::vector<PartPointer>> ApplyIntent(const pb::Intent& intent, Salvage& 
   return removed;
 }
 
+// Removes the exact versions that the lost shares have removed. A share counts as resolved only if
+// the salvage had all of them, since a lost record may have bound the others.
+Status RepeatLostRemovals(const std::map<std::string, Salvage*>& salvages,
+                          SharedTransactions& transactions,
+                          std::vector<UnboundPart>& removed_parts) {
+  const std::vector<SharedTransactions::LostRemoval> removals = transactions.ListLostRemovals();
+  std::map<std::string, std::map<uint64_t, PartPointer>> parts_by_shard;
+  for (const SharedTransactions::LostRemoval& removal : removals) {
+    for (const uint64_t digest : removal.part_digests) {
+      parts_by_shard[removal.shard][digest] = nullptr;
+    }
+  }
+  for (auto& [shard, parts_by_digest] : parts_by_shard) {
+    for (PartPointer& part : ListSalvagedParts(*salvages.at(shard), "")) {
+      if (const auto entry = parts_by_digest.find(ComputePartDigest(*part));
+          entry != parts_by_digest.end()) {
+        entry->second = std::move(part);
+      }
+    }
+  }
+  for (const SharedTransactions::LostRemoval& removal : removals) {
+    std::vector<PartPointer> parts;
+    for (const uint64_t digest : removal.part_digests) {
+      if (PartPointer part = std::exchange(parts_by_shard[removal.shard][digest], nullptr)) {
+        parts.push_back(std::move(part));
+      }
+    }
+    if (parts.empty()) {
+      continue;
+    }
+    Salvage& salvage = *salvages.at(removal.shard);
+    DEED_RETURN_IF_ERROR(EditSalvage(salvage, parts, {}));
+    transactions.ForbidUndo();
+    const uint64_t try_id = removal.intent.try_id();
+    if (parts.size() == removal.part_digests.size()) {
+      DEED_RETURN_IF_ERROR(AddPartnerLinks(salvage, removal.intent));
+      DEED_RETURN_IF_ERROR(RemoveIntent(salvage, try_id));
+      transactions.AddResolution(try_id, removal.shard, salvage.replica.state().partners());
+    }
+    if (removal.has_damaged_target) {  // The bound parts may have lost their bytes.
+      for (PartPointer& part : parts) {
+        removed_parts.push_back({std::string(GetNamespaceOfShard(removal.shard)), std::move(part)});
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<UnboundPart>> CompleteShares(const std::map<std::string, Salvage*>& salvages,
@@ -128,6 +177,7 @@ Result<std::vector<UnboundPart>> CompleteShares(const std::map<std::string, Salv
   for (const auto& [shard, try_id] : resolved_ids) {
     transactions.AddResolution(try_id, shard, salvages.at(shard)->replica.state().partners());
   }
+  DEED_RETURN_IF_ERROR(RepeatLostRemovals(salvages, transactions, removed_parts));
   return removed_parts;
 }
 

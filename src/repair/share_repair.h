@@ -1,5 +1,5 @@
-// Completes the transactions across shards that have lost only a resolution or their decision
-// (S108). MoveRepair does so for splits, joins and transfers.
+// Completes the transactions across shards that have lost only a resolution, their decision, or
+// shares that only remove parts (S108). MoveRepair does so for splits, joins and transfers.
 #pragma once
 
 #include <map>

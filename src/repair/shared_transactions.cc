@@ -304,6 +304,9 @@ bool SharedTransactions::HasAllLaterTries(const std::string& damaged,
 }
 
 std::set<uint64_t> SharedTransactions::ListUndoableTries() const {
+  if (is_undo_forbidden_) {
+    return {};
+  }
   for (const auto& [damaged, damage] : damaged_shards_) {
     // The shards of one namespace have no links that would show their transactions.
     if (!damage.isolated_loss || GetShardNumber(damaged) != 0) {
@@ -348,6 +351,55 @@ std::vector<SharedTransactions::CompletableTry> SharedTransactions::ListCompleta
     }
   }
   return completable_tries;
+}
+
+std::vector<SharedTransactions::LostRemoval> SharedTransactions::ListLostRemovals() const {
+  std::vector<LostRemoval> lost_removals;
+  for (const auto& [try_id, transaction] : tries_) {
+    const pb::Intent* source = nullptr;
+    std::set<std::string> changed_shards;
+    uint32_t binding_share_count = 0;
+    bool has_damaged_target = false;
+    for (const auto& [shard, share] : transaction.shares) {
+      if (!share.intent || IsReadOnly(*share.intent)) {
+        continue;
+      }
+      changed_shards.insert(shard);
+      source = share.intent->removals().empty() ? source : &*share.intent;
+      if (share.intent->staged_count() > 0 &&
+          (share.is_resolved || (share.is_pending && transaction.is_decision_pending))) {
+        ++binding_share_count;
+        has_damaged_target = has_damaged_target || damaged_shards_.contains(shard);
+      }
+    }
+    if (!transaction.is_committed || source == nullptr ||
+        binding_share_count < source->binding_share_count()) {
+      continue;
+    }
+    for (const pb::Intent::Removal& removal : source->removals()) {
+      changed_shards.insert(removal.shard());
+    }
+    for (const pb::Intent::Removal& removal : source->removals()) {
+      const auto share = transaction.shares.find(removal.shard());
+      if (!damaged_shards_.contains(removal.shard()) ||
+          (share != transaction.shares.end() && share->second.is_resolved)) {
+        continue;
+      }
+      pb::Intent intent;
+      intent.set_try_id(try_id);
+      intent.set_time_ms(source->time_ms());
+      intent.set_operation_id(source->operation_id());
+      const std::vector<uint64_t> ids = ListPartnerIds(removal.shard(), changed_shards);
+      intent.mutable_partner_ids()->Add(ids.begin(), ids.end());
+      lost_removals.push_back({removal.shard(),
+                               {removal.part_digests().begin(), removal.part_digests().end()},
+                               std::move(intent),
+                               has_damaged_target});
+    }
+  }
+  std::ranges::sort(lost_removals, {},
+                    [](const LostRemoval& removal) { return removal.intent.time_ms(); });
+  return lost_removals;
 }
 
 std::multimap<std::string, pb::Scope> SharedTransactions::ListPendingRemovals() const {

@@ -23,6 +23,14 @@ class SharedTransactions {
     std::map<std::string, pb::Intent> pending_intents = {};  // By shard.
   };
 
+  // A share of a committed try that has only removed parts, and of which no record remains.
+  struct LostRemoval {
+    std::string shard;
+    std::set<uint64_t> part_digests;
+    pb::Intent intent;                // It has only the fields for the partner links.
+    bool has_damaged_target = false;  // A shard in which the try has bound a part.
+  };
+
   void AddSalvage(const Salvage& salvage);
   // `part` is an intent or a decision in the current state of `shard`.
   void AddPendingPart(const std::string& shard, const SerializedPart& part);
@@ -32,6 +40,9 @@ class SharedTransactions {
 
   // The repair has applied the share of the damaged `shard`, which has `partners` now.
   void AddResolution(uint64_t try_id, const std::string& shard, const PartnerTable& partners);
+
+  // The repair has removed a part for a LostRemoval. Its rows may have come from a lost binding.
+  void ForbidUndo() { is_undo_forbidden_ = true; }
 
   // Returns a loss for each other namespace of each transaction that may have been acknowledged,
   // and that will not take effect in all of its shards. The key is the damaged shard.
@@ -47,6 +58,9 @@ class SharedTransactions {
 
   // Omits the moves, and the drops, whose undo only a leader's resolution creates.
   std::vector<CompletableTry> ListCompletableTries() const;
+
+  // Returns those of the tries whose bindings all take effect, oldest first.
+  std::vector<LostRemoval> ListLostRemovals() const;
 
   // Returns the names that the unresolved intents of those tries will remove, by shard.
   std::multimap<std::string, pb::Scope> ListPendingRemovals() const;
@@ -105,6 +119,7 @@ class SharedTransactions {
   std::map<std::string, PartnerTable> partners_;  // By shard.
   std::map<std::string, DamagedShard> damaged_shards_;
   std::map<uint64_t, Try> tries_;  // By id.
+  bool is_undo_forbidden_ = false;
 };
 
 }  // namespace deed

@@ -6,6 +6,7 @@
 
 #include "base/names.h"
 #include "catalog/file_list.h"
+#include "catalog/part_digest.h"
 #include "catalog/partner_table.h"
 #include "catalog/work_budget.h"
 #include "format/shard_name.h"
@@ -83,6 +84,54 @@ void AddPartnerIds(ShareMap& shares) {
   }
 }
 
+using PartsByShard = std::map<ShardId, std::vector<PartPointer>>;
+
+// Returns the parts of the shares that lock only single names. Planning takes them from `shares`.
+PartsByShard CopyNamedParts(const ShareMap& shares) {
+  PartsByShard parts;
+  for (const auto& [shard, share] : shares) {
+    if (shares.size() > 1 && share.lock.scope().prefixes().empty()) {
+      parts[shard] = share.read_parts;
+    }
+  }
+  return parts;
+}
+
+// S108. A repair repeats a lost removal only if it has all shares that bind a part, so one of them
+// describes the removals. Without such a share, two others do, since either may be the lost one.
+void AddRemovals(const PartsByShard& named_parts, ShareMap& shares) {
+  pb::Intent fields;
+  std::vector<pb::Intent*> binding_intents;
+  std::vector<pb::Intent*> removing_intents;
+  for (auto& [shard, share] : shares) {
+    pb::Intent& intent = share.intent;
+    if (intent.has_transfer()) {
+      return;
+    }
+    if (!share.staged_parts.empty()) {
+      binding_intents.push_back(&intent);
+    } else if (named_parts.contains(shard) && !intent.removed().names().empty()) {
+      removing_intents.push_back(&intent);
+      pb::Intent::Removal& removal = *fields.add_removals();
+      removal.set_shard(shard.namespace_name());
+      const std::set<std::string_view> names(intent.removed().names().begin(),
+                                             intent.removed().names().end());
+      for (const PartPointer& part : named_parts.at(shard)) {
+        if (names.contains(part->name())) {
+          removal.add_part_digests(ComputePartDigest(*part));
+        }
+      }
+    }
+  }
+  fields.set_binding_share_count(binding_intents.size());
+  if (!removing_intents.empty() && !binding_intents.empty()) {
+    binding_intents.front()->MergeFrom(fields);
+  } else if (removing_intents.size() > 1) {
+    removing_intents.front()->MergeFrom(fields);
+    removing_intents.back()->MergeFrom(fields);
+  }
+}
+
 }  // namespace
 
 Task<Status> DistributedTransaction::Prepare(const PeerRequest& request,
@@ -108,11 +157,13 @@ Task<Status> DistributedTransaction::RunRounds(const PeerRequest& request,
   DEED_CO_ASSIGN_OR_RETURN(const NamespaceMaps maps,
                            co_await LockNamespaces(operation, namespace_names, deadline));
   AssumeLockedParts(try_.shares());
+  const PartsByShard named_parts = CopyNamedParts(try_.shares());
   // S69: later than the transactions that it has waited for.
   input.time_ms = std::max(input.time_ms, try_.CreateTimestampMs());
   DEED_CO_RETURN_IF_ERROR(co_await PlanOperation(operation, std::move(input), maps));
   DEED_CO_RETURN_IF_ERROR(CheckNoPendingJoin(operation, receipt_, try_.shares()));
   AddPartnerIds(try_.shares());
+  AddRemovals(named_parts, try_.shares());
   const bool has_lasting_condition =
       std::ranges::any_of(operation.mutations(), HasLastingCondition);
   for (auto& [shard, share] : try_.shares()) {

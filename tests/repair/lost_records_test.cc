@@ -100,7 +100,11 @@ class LostRecordsTest : public ::testing::Test, public RepairCluster {
 
 TEST_F(LostRecordsTest, ListsTheTargetOfARenameWhoseSourceHasLostItsRecords) {
   StartTwoLeaders();
-  LoseSegments(RecordSegments(*source_, [&] { return RenamePart(); }));
+  // The repair would repeat a share that has only removed the part.
+  LoseSegments(RecordSegments(*source_, [&] {
+    return Commit(*source_, {{Rename{"source", "part", "part", "target"},
+                              CreatePut(*source_, "source", "new")}});
+  }));
   ExpectBothNamespacesListed();
 }
 

@@ -55,6 +55,58 @@ TEST(LostShareTest, RenameSurvivesTheLossOfAnyOneSegment) {
   }
 }
 
+TEST(LostShareTest, RenameSurvivesTheLossOfAllRecordsOfItsSource) {
+  for (const std::string home : {"source", "target"}) {
+    SCOPED_TRACE(home);
+    LostShareCluster pool;
+    ASSERT_THAT(Publish(*pool.leaders["source"], "source", "part"), IsCommitted());
+    pool.DeleteObjects(pool.CommitAndCrash(
+        "source", {{Remove{home, "absent", std::nullopt, /*ignore_missing=*/true},
+                    Rename{"source", "part", "part", "target"}}}));
+    EXPECT_THAT(GetLostNames(pool.Repair({.discards_lost = true})), Not(Contains("target/")));
+    EXPECT_THAT(pool.ListStoredNames("source"), ElementsAre("earlier"));
+    EXPECT_THAT(pool.ListStoredNames("target"), ElementsAre("earlier", "part"));
+    EXPECT_THAT(pool.ListStoredNames(kLostNamespace), IsEmpty());
+    EXPECT_THAT(pool.FindProblems(), IsEmpty());
+  }
+}
+
+TEST(LostShareTest, RemovalsInTwoNamespacesSurviveTheLossOfEitherShare) {
+  for (const std::string name : {"source", "target"}) {
+    SCOPED_TRACE(name);
+    LostShareCluster pool;
+    pool.DeleteObjects(
+        pool.CommitAndCrash(name, {{Remove{"source", "earlier"}, Remove{"target", "earlier"}}}));
+    pool.Repair({.discards_lost = true});
+    EXPECT_THAT(pool.ListStoredNames("source"), IsEmpty());
+    EXPECT_THAT(pool.ListStoredNames("target"), IsEmpty());
+  }
+}
+
+TEST(LostShareTest, ALostRemovalLeavesALaterVersionOfItsName) {
+  LostShareCluster pool;
+  sim::SimNode& source = *pool.leaders["source"];
+  const std::vector<std::string> keys = pool.RecordSegments(
+      source, [&] { return Commit(source, {{Rename{"source", "earlier", "moved", "target"}}}); });
+  pool.CommitAndCrash("source", {{CreatePut(source, "source", "earlier")}});
+  pool.DeleteObjects(keys);
+  pool.Repair(kDiscard);
+  EXPECT_THAT(pool.ListStoredNames("source"), ElementsAre("earlier"));
+  EXPECT_THAT(pool.ListStoredNames("target"), ElementsAre("earlier", "moved"));
+}
+
+TEST(LostShareTest, ALostRemovalIsNotRepeatedIfABindingIsLostToo) {
+  LostShareCluster pool;
+  sim::SimNode& source = *pool.leaders["source"];
+  ASSERT_THAT(Publish(source, "third", "earlier"), IsCommitted());
+  ASSERT_NE(source.core().components().own_log.Find(ShardId("third")), nullptr);
+  pool.DeleteObjects(pool.CommitAndCrash("source", {{Rename{"source", "earlier", "moved", "third"},
+                                                     CreatePut(source, "target", "marker")}}));
+  pool.Repair(kDiscard);
+  EXPECT_THAT(pool.ListStoredNames("source"), ElementsAre("earlier"));
+  EXPECT_THAT(pool.ListStoredNames("third"), ElementsAre("earlier"));
+}
+
 TEST(LostShareTest, PartOfADividedRenameIsListedIfItsBytesAreDeleted) {
   LostShareCluster pool;
   ASSERT_THAT(Publish(*pool.leaders["source"], "source", "part", std::string(2048, 'x')),

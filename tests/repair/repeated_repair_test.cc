@@ -25,7 +25,10 @@ TEST_F(RepeatedRepairTest, SealOfARefusedRepairDoesNotHideTheLostEndOfALog) {
   ASSERT_THAT(Publish(target, "target", "other"), IsCommitted());
   const LogId log = GetLog(source);
   const auto kept_count = std::ssize(ListSegments(log));
-  ASSERT_THAT(Commit(source, {{Rename{"source", "part", "part", "target"}}}), IsCommitted());
+  // The repair would repeat a share that has only removed the part.
+  ASSERT_THAT(Commit(source, {{Rename{"source", "part", "part", "target"},
+                               CreatePut(source, "source", "new")}}),
+              IsCommitted());
   RunFor(1s);
   cluster.CrashNode(source);
   ASSERT_THAT(Publish(target, "source", "later"), IsCommitted());
