@@ -100,10 +100,11 @@ Task<Result<GetReply>> ModelStore::Get(GetRequest request, TimePoint deadline) {
   if (request.range && reply.object.body.size() > max_reply_bytes_) {
     co_return MakeError(StatusCode::kTooLarge, "the reply exceeds {} bytes", max_reply_bytes_);
   }
-  co_return GetReply{std::move(reply.object.body),
-                     {reply.object.etag},
-                     reply.object.size,
-                     server_.GetWallTimeMs()};
+  co_return GetReply{.body = std::move(reply.object.body),
+                     .token = {reply.object.etag},
+                     .object_size = reply.object.size,
+                     .store_time_ms = server_.GetWallTimeMs(),
+                     .modified_time_ms = reply.object.modified_time_ms};
 }
 
 Task<Result<ListReply>> ModelStore::List(ListRequest request, TimePoint deadline) {

@@ -10,6 +10,6 @@
 
 **Cost.** Such a commit takes one more store write, also after a forward step of either clock.
 
-**What remains.** The correction can still be lost if the leader fails before it replies. The reply does not wait for the other leaders of a transaction across shards, for a locked name or one under a cut, or for more TTLs than one change holds.
+If the leader fails before it replies, [the readers of its log correct the times](paused_leader_fails_before_reply.md).
 
 **Test.** `TtlTest.AnAcknowledgedCommitOfAPausedLeaderKeepsItsTimesAfterACrash`.

@@ -16,7 +16,7 @@
 **Cost.** Commit times now follow a lasting forward step of the store's clock, as they did for a node that started during it. `WallClocksTest.TheClockThatStepsIsIgnored` required the opposite, and now requires it only while
 other replies contradict the step. The gateway expires multipart uploads by the slower clock, so that such a step aborts none.
 
-**What remains.** A leader that also fails [before it has logged the correction](paused_leader_fails_before_correction.md) leaves its first batch backdated. A pause of under 3 s may not exceed the bound, and can then shorten a stored TTL of that
+**What remains.** A pause of under 3 s may not exceed the bound, and can then shorten a stored TTL of that
 batch by under a second. The commit times of the first 2 s stay early.
 
 **The simulator.** Its machine pauses [had been limited](paused_leader_counts_emptied_bucket.md) to those of at least 300 ms, and never stopped the wall clock. That limit is gone, and `--engine` stops both clocks.

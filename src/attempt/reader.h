@@ -23,6 +23,7 @@ struct ObjectMetadata {
   std::string metadata;
   VersionToken token;
   uint64_t payload_size = 0;
+  uint64_t modified_time_ms = 0;  // See GetReply.
 };
 
 inline constexpr size_t kDefaultMetadataBytes = size_t{32} << 10;

@@ -75,6 +75,11 @@ class NamespaceState {
   // See ReceiptTable::CompleteSlot.
   void CompleteSlot(const pb::Slot& slot) { receipts_.CompleteSlot(slot); }
 
+  // S83: the transactions so far may have any time in this range. This is not logged.
+  void RecordDispute(uint64_t min_time_ms, uint64_t max_time_ms) {
+    timeline_.RecordDispute(last_index_, min_time_ms, max_time_ms);
+  }
+
   // Returns a lower bound of the expiry times of the parts, or UINT64_MAX if none has a TTL.
   uint64_t GetMinExpiryTimeMs() const;
 

@@ -33,6 +33,7 @@ ShardLeader::ShardLeader(ShardReplica replica, uint64_t term, RetentionClock& re
                          TimePoint now)
     : replica_(std::move(replica)), retention_(retention), adoption_time_(now) {
   replica_.Promote(term);
+  ttl_timers().backdated_names() = replica_.TakeBackdatedNames();
   if (state().lineage().HasOldLogs()) {  // A command ends before its periodic call.
     ExpireRemovals();
   }

@@ -162,6 +162,45 @@ TEST_F(TtlTest, AnAcknowledgedCommitOfAPausedLeaderKeepsItsTimesAfterACrash) {
   EXPECT_EQ(successor.Run(successor.core().FindRestorePoint(request)).code(), StatusCode::kExpired);
 }
 
+TEST_F(TtlTest, AnUnacknowledgedCommitOfAPausedLeaderKeepsItsTimesAfterACrash) {
+  sim::SimNode& node = cluster_.StartNode("n0");
+  ASSERT_THAT(Commit(node, {{CreateTtlPut("t", "removed")}}), IsCommitted());
+  RunFor(5s);
+  PauseWithAllClocks(node, 20s);
+  const uint64_t restore_time_ms = cluster_.runtime().GetWallTimeMs() - 5000;
+  const Put marker = CreateTtlPut("t", "marker", 15s);
+  const TimePoint start_time = GetTime();
+  node.store().SetInterceptor(
+      [](const sim::StoreEvent& event) -> Duration { return event.is_reply ? 1min : 0min; });
+  const auto outcome =
+      SpawnFuture(node.tasks(), node.core().Commit({{marker, Remove{"t", "removed"}}}));
+  RunFor(100ms);
+  ASSERT_FALSE(outcome.IsReady());
+  cluster_.CrashNode(node);
+  sim::SimNode& successor = cluster_.StartNode("n1");
+  ASSERT_FALSE(HasPart(successor, "t", "removed"));
+  EXPECT_THAT(MeasureLifetime(successor, marker, start_time), IsWithin(15s, 19s));
+  const RestoreRequest request{.namespace_name = "t", .time_ms = restore_time_ms};
+  EXPECT_EQ(successor.Run(successor.core().FindRestorePoint(request)).code(), StatusCode::kExpired);
+}
+
+TEST_F(TtlTest, ASlowWriteThatItsLeaderHasSurvivedMakesNoTimeAmbiguous) {
+  GetLeaderTuning().adoption_checkpoint_delay = 60min;
+  sim::SimNode& node = cluster_.StartNode("n0");
+  ASSERT_THAT(Commit(node, {{CreateTtlPut("t", "first")}}), IsCommitted());
+  RunFor(5s);
+  const uint64_t restore_time_ms = cluster_.runtime().GetWallTimeMs() + 2000;
+  node.store().SetInterceptor([this, end_time = GetTime() + 5s](const sim::StoreEvent&) {
+    return std::max<Duration>(end_time - GetTime(), 0s);
+  });
+  ASSERT_THAT(Commit(node, {{CreateTtlPut("t", "second")}}), IsCommitted());
+  ASSERT_THAT(Commit(node, {{CreateTtlPut("t", "third")}}), IsCommitted());
+  cluster_.CrashNode(node);
+  sim::SimNode& successor = cluster_.StartNode("n1");
+  const RestoreRequest request{.namespace_name = "t", .time_ms = restore_time_ms};
+  EXPECT_TRUE(successor.Run(successor.core().FindRestorePoint(request)).ok());
+}
+
 INSTANTIATE_TEST_SUITE_P(Delays, PausedClockTtlTest, ::testing::Values(0, 1500, 10'000));
 
 TEST_F(TtlTest, CommitTimesFollowTheStoreAfterAPauseOfAllClocks) {
