@@ -9,4 +9,4 @@ had an exclusive lock. That never held for a try that binds no name in the shard
 
 **Fix.** A try yields only at the keys that it locks, since it can reserve no other. The slowest move takes 1.0 s.
 
-**Test.** `SequenceOrderTest.InsertsStarveNoTransactionThatBindsNoNameInTheirKey`.
+**Test.** `LockOrderTest.ATryYieldsToAQueuedRecordOnlyAtTheKeysThatItLocks`.

@@ -107,6 +107,25 @@ TEST_F(LockOrderTest, AWriterDoesNotPassAQueuedReaderThatMayNotWait) {
   EXPECT_FALSE(writer.IsReady());
 }
 
+// Tries with exclusive key locks can keep that key reserved, and the record queued, without end.
+TEST_F(LockOrderTest, ATryYieldsToAQueuedRecordOnlyAtTheKeysThatItLocks) {
+  ASSERT_NO_FATAL_FAILURE(QueueOperationBehindIntent());
+  const auto get_code = [&](uint64_t try_id, const Lock& lock) {
+    const Result<pb::Reply> reply = leader_->Run(SendLock("a", try_id, lock));
+    return reply.ok() ? reply->code() : pb::Reply::FAILED;
+  };
+  Lock removal = CreateKeyLock({"k/removed"});
+  removal.set_key_mode(pb::ShardRequest::NO_KEYS);
+  EXPECT_EQ(get_code(3, removal), pb::Reply::OK);
+  Lock condition = CreateKeyLock({"k/required", "other/1"});
+  condition.set_key_mode(pb::ShardRequest::SHARED_KEYS);
+  condition.mutable_scope()->add_shared_names("k/required");
+  EXPECT_EQ(get_code(5, condition), pb::Reply::OK);
+  Lock insert = CreateKeyLock({"k/3"});
+  insert.set_key_mode(pb::ShardRequest::SHARED_KEYS);
+  EXPECT_EQ(get_code(7, insert), pb::Reply::LOCK_CONFLICT);
+}
+
 TEST_F(LockOrderTest, ALockOnNamesDoesNotWaitInOrderForABulkLock) {
   Lock lock = CreateKeyLock({"schema"});
   lock.set_mode(pb::ShardRequest::BULK);

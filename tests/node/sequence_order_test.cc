@@ -91,27 +91,6 @@ TEST_F(SequenceOrderTest, InsertsIntoTwoTablesStarveNoSingleRecord) {
   ExpectOneOrder();
 }
 
-// A single record has waited for the key, which the inserts then keep reserved without a gap.
-TEST_F(SequenceOrderTest, InsertsStarveNoTransactionThatBindsNoNameInTheirKey) {
-  const Put moved = CreateNewPut("totals");
-  const Put required = CreateNewPut("totals");
-  ASSERT_THAT(Commit(*nodes_[0], {{moved, required}}), IsCommitted());
-  StartClients(50, 12s);
-  for (size_t count = 0; count < 100; ++count) {
-    SpawnFuture(nodes_[1]->tasks(), nodes_[1]->core().Commit({{CreateNewPut("totals")}}));
-    cluster_.scheduler().RunFor(20ms);
-  }
-  EXPECT_THAT(Commit(*nodes_[0], {.mutations = {Rename{"totals", moved.name, "moved", GetHome(0)}},
-                                  .timeout = 2s}),
-              IsCommitted());
-  const Put other_key{.namespace_name = "totals", .name = "202702/first", .is_empty = true};
-  EXPECT_THAT(Commit(*nodes_[0], {.mutations = {Require{GetHome(0), "first"},
-                                                Require{"totals", required.name}, other_key},
-                                  .timeout = 2s}),
-              IsCommitted());
-  ExpectOneOrder();
-}
-
 // Each table has its own leader.
 class KeyQueueTest : public ::testing::Test {
  protected:
