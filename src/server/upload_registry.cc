@@ -211,10 +211,26 @@ void UploadRegistry::EraseEntry(std::list<Entry>::iterator entry) {
   entries_.erase(entry);
 }
 
+// Only an open upload whose manifest has raised its count at the finish can exceed the limit. Add
+// alone would not end that, since a request needs the memory for its body before it calls Add.
+void UploadRegistry::ReleaseExcessUploads() {
+  const TimePoint now = runtime_.GetTime();
+  for (auto next = entries_.begin(); counted_bytes_ > limits_.max_bytes && next != entries_.end() &&
+                                     now - next->use_time >= limits_.displacement_idle_time;) {
+    const auto entry = next++;
+    if (!entry->file_list_digest.empty() && entry->counted_bytes > kNonBlockingPartBytes &&
+        entry->upload.use_count() <= 1) {
+      runtime_.Count<"api.displaced_uploads">();
+      EraseEntry(entry);
+    }
+  }
+}
+
 // The most recently used of the idle uploads stay, as far as they delay no reservation.
 Task<> UploadRegistry::ReclaimManifestMemory(std::shared_ptr<const MemoryBudget> budget) {
   for (uint64_t previous_count = 0;;) {
     co_await Sleep(runtime_, kReclaimInterval);
+    ReleaseExcessUploads();
     const uint64_t failed_count = budget->GetFailedTryCount(MemoryClass::kManifest);
     if (std::exchange(previous_count, failed_count) == failed_count) {
       continue;

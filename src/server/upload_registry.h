@@ -99,6 +99,7 @@ class UploadRegistry {
   double GetShare(const Usage& usage) const;
   // Returns false, and displaces nothing, unless an upload of `size_bytes` fits afterwards.
   bool DisplaceIdleUploads(const std::string& owner, uint64_t size_bytes);
+  void ReleaseExcessUploads();
   Task<> ExpireUploads();
   Task<> ReclaimManifestMemory(std::shared_ptr<const MemoryBudget> budget);
   Task<> RemoveCommittedUploads(CommitLookup find_commit);

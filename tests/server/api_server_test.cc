@@ -57,6 +57,21 @@ class ApiServerTest : public NodeFixture {
     return response.ok() ? response->status : 0;
   }
 
+  // Opens an upload whose manifest is a large reservation, and sets its `path`.
+  void OpenWideUpload(std::string& path, Json& put_numbers) {
+    const Call open_call = StartNamespaceCall("POST", "open-uploads");
+    ASSERT_EQ(ReadStatus(open_call), 200);
+    const Json reply = *ParseJsonObject(std::string(*open_call->ReadBodyPiece(kMaxJsonBytes)));
+    path = "uploads/" + reply["upload_id"].get<std::string>();
+    const std::string directory = fmt::format("{0}/{0}/{0}/{0}", std::string(240, 'x'));
+    for (int number = 1; number <= 4000; ++number) {
+      const std::string file =
+          fmt::format("{0}/files/{1}/{2}?put_number={2}", path, directory, number);
+      ASSERT_EQ(ReadStatus(StartNamespaceCall("PUT", file)), 200);
+      put_numbers.push_back(number);
+    }
+  }
+
   // Leaves space for neither a large nor an ordinary reservation.
   std::vector<MemoryReservation> OccupyClass(MemoryClass memory_class) {
     std::vector<MemoryReservation> reservations;
@@ -206,17 +221,9 @@ TEST_F(ApiServerTest, StalledUploadsLoseTheMemoryThatAnotherNeeds) {
 
 TEST_F(ApiServerTest, IdleOpenUploadLosesTheManifestMemoryThatAnotherNeeds) {
   StartServer({.uploads = {.displacement_idle_time = 0ms}});
-  const Call open_call = StartNamespaceCall("POST", "open-uploads");
-  ASSERT_EQ(ReadStatus(open_call), 200);
-  const Json reply = *ParseJsonObject(std::string(*open_call->ReadBodyPiece(kMaxJsonBytes)));
-  const std::string path = "uploads/" + reply["upload_id"].get<std::string>();
-  // Its manifest becomes a large reservation.
-  const std::string directory = fmt::format("{0}/{0}/{0}/{0}", std::string(240, 'x'));
-  for (int index = 0; index < 4000; ++index) {
-    ASSERT_EQ(ReadStatus(
-                  StartNamespaceCall("PUT", fmt::format("{}/files/{}/{}", path, directory, index))),
-              200);
-  }
+  std::string path;
+  Json put_numbers;
+  ASSERT_NO_FATAL_FAILURE(OpenWideUpload(path, put_numbers));
   const ServerHost host = GetServerHost(*node_);
   MemoryReservation memory(host.service.account());
   const Status status = host.loop.RunBlocking([&] {
@@ -224,6 +231,19 @@ TEST_F(ApiServerTest, IdleOpenUploadLosesTheManifestMemoryThatAnotherNeeds) {
                          host.loop.GetTime() + 1min);
   });
   EXPECT_EQ(status.message(), "");
+  EXPECT_EQ(ReadStatus(StartNamespaceCall("DELETE", path)), 404);
+}
+
+TEST_F(ApiServerTest, IdleFinishedUploadAboveTheLimitIsReleasedWithoutAnotherUpload) {
+  StartServer({.uploads = {.max_bytes = kNonBlockingPartBytes, .displacement_idle_time = 0ms}});
+  std::string path;
+  Json put_numbers;
+  ASSERT_NO_FATAL_FAILURE(OpenWideUpload(path, put_numbers));
+  EXPECT_EQ(GetCounter("api.displaced_uploads"), 0);
+  const std::string body = Json{{"put_numbers", put_numbers}}.dump();
+  ASSERT_EQ(ReadStatus(StartNamespaceCall("POST", path, body)), 200);
+  WaitForNodeStatus(
+      [](const NodeStatus& status) { return status.counters.at("api.displaced_uploads") == 1; });
   EXPECT_EQ(ReadStatus(StartNamespaceCall("DELETE", path)), 404);
 }
 
