@@ -16,8 +16,12 @@ and omits it if that is 0. Otherwise a node that may write deletes the marker. S
 
 **Cost.** One more LIST for each page, beside the other two, and a read for each marked name. Such a refusal takes one more PUT.
 
-**What remains.** There is no marker if an earlier release has answered the operation, if it stays unresolved, or if that PUT fails for 2 s. A view of an absent namespace creates it, as before.
+**Missing markers.** The caller's node stores none if an earlier release has answered the operation, if it stays unresolved, or if that PUT fails for 2 s. So a leader also marks each unwritten namespace that it has led for 2 s, in its periodic
+search for idle shards. That costs one PUT for each such namespace and leader.
 
-**Tests.** `NamespaceListingTest.OmitsTheNamespacesThatHaveOnlyReceipts` and `ACommitLeavesNoMarkerInTheNamespacesThatItCreates`.
+**What remains.** Until then, the namespace is listed, and so are those [beyond the limits of a page](listing_reads_every_unwritten_namespace.md) (`listing_has_unwritten_namespaces_beyond_limit`). A marker cannot replace the position read, because
+a delayed PUT may store it after the first commit. A view of an absent namespace creates it, as before.
+
+**Tests.** `NamespaceListingTest.OmitsTheNamespacesThatHaveOnlyReceipts`, `ALeaderMarksAnUnwrittenNamespaceThatLacksItsMarker` and `ACommitLeavesNoMarkerInTheNamespacesThatItCreates`.
 
 **A changed check.** A fault run on SeaweedFS failed because such a marker, of a refused snapshot's target, remained in the emptied pool. It is as permanent as its binding, so the fault runs now accept it beside an existing binding, like the marker under `created/`.

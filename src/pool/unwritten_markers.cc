@@ -22,6 +22,12 @@ std::string GetUnwrittenMarkerKey(std::string_view namespace_name) {
 
 }  // namespace
 
+Task<Status> EnsureUnwrittenMarker(PoolAccess& pool, std::string namespace_name,
+                                   TimePoint deadline) {
+  return EnsureObject(pool, GetUnwrittenMarkerKey(namespace_name), {ObjectKind::kUnwrittenMarker},
+                      deadline);
+}
+
 Task<> UnwrittenMarkerWriter::CreateMarkers(std::set<std::string> namespace_names,
                                             TimePoint deadline) {
   deadline = std::min(deadline, pool_.runtime.GetTime() + kUnwrittenMarkerTimeout);
@@ -29,8 +35,7 @@ Task<> UnwrittenMarkerWriter::CreateMarkers(std::set<std::string> namespace_name
   auto next_name = namespace_names.begin();
   const auto create = [&](size_t /*index*/) -> Task<Status> {
     const std::string& name = *next_name++;
-    DEED_CO_RETURN_IF_ERROR(co_await EnsureObject(pool_, GetUnwrittenMarkerKey(name),
-                                                  {ObjectKind::kUnwrittenMarker}, deadline));
+    DEED_CO_RETURN_IF_ERROR(co_await EnsureUnwrittenMarker(pool_, name, deadline));
     if (marked_names_.size() >= kMaxMarkedNameCount) {
       marked_names_.clear();
     }

@@ -11,7 +11,10 @@
 
 namespace deed {
 
-// The functions of this file ignore their failures, and end after a few seconds.
+Task<Status> EnsureUnwrittenMarker(PoolAccess& pool, std::string namespace_name,
+                                   TimePoint deadline);
+
+// The remaining functions ignore their failures, and end after a few seconds.
 
 class UnwrittenMarkerWriter {
  public:

@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -19,6 +20,7 @@
 #include "format/keys.h"
 #include "pool/binding.h"
 #include "pool/unloaded_directory.h"
+#include "pool/unwritten_markers.h"
 #include "repack/shard_isolator.h"
 #include "replica/marker_snapshot.h"
 #include "runtime/backoff.h"
@@ -39,6 +41,8 @@ constexpr Duration kBudgetInterval = 200ms;
 constexpr Duration kMinEvictedIdleDuration = 500ms;
 constexpr int kMaxWriteGapFactor = 16;  // About two hours by default.
 constexpr int kAwaitedWriteGapCount = 4;
+// A namespace that was bound more recently is usually about to get its first write.
+constexpr Duration kMinUnwrittenDuration = 2s;
 // A slower store gets no load from unloading.
 constexpr Duration kMaxHealthyStall = 500ms;
 
@@ -80,6 +84,7 @@ class LogUnloader {
     while (true) {
       co_await Sleep(runtime_, runtime_.AddJitter(tuning_.min_led_time / 2));
       CountProperties();
+      co_await MarkUnwrittenNamespaces();
       co_await UnloadInBatches(FindIdleShards(), std::bind_front(&LogUnloader::IsIdle, this));
     }
   }
@@ -210,6 +215,32 @@ class LogUnloader {
           !MustStayLoaded(*shard)) {
         node_.woken_shards.RecordProperties(shard);
       }
+    }
+  }
+
+  // The node of a caller stores such a marker only once its operation has an outcome, and earlier
+  // releases stored none.
+  Task<> MarkUnwrittenNamespaces() {
+    std::set<std::string> marked_names;
+    std::vector<std::string> names;
+    for (const auto& [id, shard] : session_.shards()) {
+      if (shard->state().last_index() > 0 || !shard->control().IsSoleShard()) {
+        continue;
+      }
+      if (marked_names_.contains(id.namespace_name())) {
+        marked_names.insert(id.namespace_name());
+      } else if (runtime_.GetTime() - shard->adoption_time() >= kMinUnwrittenDuration) {
+        names.push_back(id.namespace_name());
+      }
+    }
+    marked_names_ = std::move(marked_names);
+    const auto mark = [&](size_t index) -> Task<Status> {
+      DEED_CO_RETURN_IF_ERROR(co_await EnsureUnwrittenMarker(pool_, names[index], GetDeadline()));
+      marked_names_.insert(names[index]);
+      co_return Status();
+    };
+    if (MayUnload()) {
+      std::ignore = co_await RunInParallel(runtime_, names.size(), kMaxShardsInFlight, mark);
     }
   }
 
@@ -452,6 +483,7 @@ class LogUnloader {
   LogSession& session_;
   PoolAccess pool_;
   ShardIsolator isolator_;
+  std::set<std::string> marked_names_;  // Of the unwritten namespaces that this log leads.
 };
 
 }  // namespace

@@ -53,6 +53,22 @@ TEST(NamespaceListingTest, OmitsTheNamespacesThatHaveOnlyReceipts) {
   EXPECT_EQ(cluster.server().objects().ListKeys("unwritten/").size(), 3);
 }
 
+TEST(NamespaceListingTest, ALeaderMarksAnUnwrittenNamespaceThatLacksItsMarker) {
+  sim::Cluster cluster;
+  sim::SimNode& first = cluster.StartNode("first");
+  ASSERT_THAT(Publish(first, "table", "part"), IsCommitted());
+  ASSERT_THAT(Commit(first, {{Remove{"a", "part"}}}), IsRefused(Reason::kNotFound));
+  cluster.CrashNode(first);
+  // The pool is then that of a crash before the marker, or of an earlier release.
+  ASSERT_TRUE(cluster.server()
+                  .objects()
+                  .Delete(std::string(kUnwrittenMarkerPrefix) + GetBindingKey("a"))
+                  .ok());
+  sim::SimNode& second = cluster.StartNode("second");
+  cluster.scheduler().RunFor(10min);
+  EXPECT_THAT(ListNamespaces(second)->namespace_names, ElementsAre("table"));
+}
+
 TEST(NamespaceListingTest, APageChecksAtMostAThousandUnwrittenNamespaces) {
   sim::Cluster cluster;
   sim::SimNode& node = cluster.StartNode("node");
