@@ -11,7 +11,6 @@ resolve until the recreation count is stable, as a listing does.
 
 **Cost.** A GET of an absent key in a bucket that was ever created again takes twice the reads. A refused write takes one read less.
 
-**Open.** The receipt of a copy does not show that its source bucket was deleted, nor that of an upload's request that its bucket was. So their retry can get another code with the same 404
-(`gateway_retry_changes_code_of_404`). The transactions would have to read the properties of those namespaces.
+The receipt of a copy does not show that its source bucket was deleted, nor that of an upload's request that its bucket was. These needed [another fix](gateway_retry_changes_code_of_404.md).
 
 **Test.** In tests/e2e/test_gateway_buckets.py: `test_retried_start_of_an_upload_keeps_its_id_after_a_deletion`, the two `test_refused_put_keeps_its_error_*` and `test_key_of_a_bucket_that_is_renamed_back_is_never_absent`.

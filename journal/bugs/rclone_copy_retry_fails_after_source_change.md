@@ -8,6 +8,6 @@
 
 **Fix.** The leader takes that attribute from the source when it executes the clone. The operation names it in a field that is in no digest.
 
-**Cost.** After a copy of an object with such a digest, only rclone sees an `x-amz-meta-md5chksum` of the same value, whichever client has sent it.
+**Cost.** After such a copy, only rclone sees an `x-amz-meta-md5chksum` of the same value. At first, that [also held for the copies of other clients](gateway_hides_md5chksum_that_client_has_set.md).
 
 **Test.** `test_retried_copy_of_rclone_keeps_its_answer_and_its_digest` in tests/e2e/test_gateway_buckets.py.

@@ -12,12 +12,18 @@ namespace deed {
 
 inline constexpr int kMaxDropHistorySize = 256;
 
+// The latest transaction of a shard that no key of the S3 gateway has sent.
+struct NativeChange {
+  uint64_t time_ms = 0;
+  uint64_t index = 0;  // 0 if it is unknown.
+};
+
 // The drops of all shards that a namespace has had.
 struct ShardDrops {
   pb::DropFence fence;                       // The positions at which they were read.
   std::vector<pb::DropHistory> histories;    // By shard number.
   std::vector<pb::RestoreHistory> restores;  // The same.
-  uint64_t native_change_time_ms = 0;        // The greatest of their timelines.
+  std::vector<NativeChange> native_changes;  // The same.
 };
 
 // Returns the size of a part name or a prefix, and 53 bits of its SHA-256. State that outlasts an

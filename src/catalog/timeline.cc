@@ -21,6 +21,10 @@ int CountUntil(const pb::Timeline& timeline, uint64_t time_ms) {
                           timeline.times_ms().begin());
 }
 
+void RecordNativeChangeIndex(uint64_t index, pb::Timeline& timeline) {
+  timeline.set_native_change_index(std::max(timeline.native_change_index(), index));
+}
+
 }  // namespace
 
 void Timeline::Advance(uint64_t index, uint64_t time_ms, bool is_move) {
@@ -115,6 +119,7 @@ void Timeline::RecordDrops(const pb::Change& change) {
       !principal.starts_with(kGatewayPrincipalPrefix)) {
     message_.set_native_change_time_ms(
         std::max(message_.native_change_time_ms(), change.time_ms()));
+    RecordNativeChangeIndex(change.last_index(), message_);
   }
   if (const int count = change.dropped_prefix_digests_size(); count > 0) {
     pb::DropHistory drops;
@@ -141,6 +146,7 @@ void Timeline::Merge(const pb::Timeline& later) {
   RecordTransfer(later.transfer_index());
   message_.set_native_change_time_ms(
       std::max(message_.native_change_time_ms(), later.native_change_time_ms()));
+  RecordNativeChangeIndex(later.native_change_index(), message_);
   message_.set_has_removal(message_.has_removal() || later.has_removal());
   RecordFutureTime(later.max_future_time_ms());
   for (const pb::Timeline::PostdatedRange& range : later.postdated_ranges()) {

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "catalog/timeline.h"
 #include "s3_server/s3_error.h"
 
 namespace deed {
@@ -38,14 +37,16 @@ Task<Result<PartPage>> ListBucketPage(PoolClient client, std::string bucket, Lis
     if (client.GetCorrectedTimeMs() < start_time_ms + retention.count()) {
       co_return expiry;
     }
-    options.revision.clear();
+    std::string revision = std::exchange(options.revision, {});
     page = co_await client.ListParts(bucket, std::move(options));
     // This read follows the page, so it covers every change between the two instants.
-    DEED_CO_ASSIGN_OR_RETURN(const uint64_t change_time_ms,
-                             co_await client.ReadNativeChangeTimeMs(bucket));
-    if (change_time_ms + Timeline::kMaxSkewMs >= std::exchange(start_time_ms, now_ms)) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        const bool may_have_changed,
+        co_await client.MayHaveNativeChange(bucket, std::move(revision), start_time_ms));
+    if (may_have_changed) {
       co_return expiry;
     }
+    start_time_ms = now_ms;
   }
   if (page.ok()) {
     page->revision = fmt::format("{}{}{}", start_time_ms, kTimeSeparator, page->revision);

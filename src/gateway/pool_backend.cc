@@ -164,8 +164,11 @@ Task<Status> PoolBackend::AdmitRequest(const S3Request& request) {
 }
 
 Task<bool> PoolBackend::IsBucketAbsent(const S3Request& request, std::string bucket) {
-  const Result<bool> is_deleted = co_await GetClient(request).IsDeleted(std::move(bucket));
-  co_return is_deleted.ok() && *is_deleted;
+  const PoolClient client = GetClient(request);
+  const Result<bool> is_deleted = co_await client.IsDeleted(bucket);
+  // The receipt of the request does not show it, and its retry must get the same error code.
+  co_return co_await client.RecordFirstAnswer("is absent: " + bucket,
+                                              is_deleted.ok() && *is_deleted);
 }
 
 Task<Result<std::vector<S3BucketInfo>>> PoolBackend::ListBuckets(const S3Request& request) {
@@ -321,8 +324,11 @@ Task<Result<S3ObjectInfo>> PoolBackend::CopyObject(const S3Request& request, S3C
   std::vector<Mutation> mutations;
   AppendMatchCondition(request, condition, mutations);
   mutations.emplace_back(std::move(clone));
+  // Only rclone sends the stored digest back. The same header of another client is its metadata.
+  const PoolClient client = GetClient(request).WithKeptAttribute(
+      IsRcloneRequest(request.exchange.GetRequest().headers) ? kRcloneChecksumName : "");
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
-                           co_await CommitObjectWrite(GetClient(request), std::move(mutations)));
+                           co_await CommitObjectWrite(client, std::move(mutations)));
   co_return DescribeWrite(request, outcome);
 }
 

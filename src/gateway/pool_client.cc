@@ -106,6 +106,12 @@ PoolClient PoolClient::WithoutInvocation() const {
   return client;
 }
 
+PoolClient PoolClient::WithKeptAttribute(std::string key) const {
+  PoolClient client = *this;
+  client.kept_attribute_key_ = std::move(key);
+  return client;
+}
+
 Task<Result<SharedPart>> PoolClient::Resolve(std::string namespace_name, std::string name) const {
   return service_.ResolveShared({std::move(namespace_name), std::move(name), {}, timeout_},
                                 account_);
@@ -146,8 +152,10 @@ Task<Result<pb::Properties>> PoolClient::ReadProperties(std::string namespace_na
   return service_.ReadStoredProperties(std::move(namespace_name), service_.GetDeadline(timeout_));
 }
 
-Task<Result<uint64_t>> PoolClient::ReadNativeChangeTimeMs(std::string namespace_name) const {
-  return service_.ReadNativeChangeTimeMs(std::move(namespace_name), service_.GetDeadline(timeout_));
+Task<Result<bool>> PoolClient::MayHaveNativeChange(std::string namespace_name, std::string revision,
+                                                   uint64_t time_ms) const {
+  return service_.MayHaveNativeChange(std::move(namespace_name), std::move(revision), time_ms,
+                                      service_.GetDeadline(timeout_));
 }
 
 Task<Status> PoolClient::EndDeletion(std::string namespace_name) const {
@@ -296,7 +304,7 @@ Task<Result<Outcome>> PoolClient::CommitForCaller(Transaction transaction) const
                                std::move(transaction), caller_, UnresolvedPolicy::kAbort, trace_,
                                {.clears_clone_ttls = true,
                                 .requires_undeleted_sources = true,
-                                .kept_attribute_key = kRcloneChecksumName}));
+                                .kept_attribute_key = kept_attribute_key_}));
   // An operator has deleted one of them, which says nothing about the request.
   if (outcome.reason == Reason::kNotFound && outcome.mutation_index &&
       state_namespaces.contains(*outcome.mutation_index)) {
@@ -304,6 +312,21 @@ Task<Result<Outcome>> PoolClient::CommitForCaller(Transaction transaction) const
     outcome.reason = Reason::kAborted;
   }
   co_return outcome;
+}
+
+// The answer is in the digest of an operation that changes nothing, so the other answer is a reuse
+// of its id.
+Task<bool> PoolClient::RecordFirstAnswer(std::string question, bool answer) const {
+  if (!HasUniqueInvocationId()) {
+    co_return answer;
+  }
+  Invocation invocation = *invocation_;
+  invocation.key += '\n' + question;
+  Transaction transaction{.operation_id = invocation.DeriveOperationId(0), .timeout = timeout_};
+  transaction.mutations.emplace_back(
+      Require{invocation.bucket, answer ? ".deed-answer-yes" : ".deed-answer-no"});
+  const Result<Outcome> outcome = co_await CommitForCaller(std::move(transaction));
+  co_return outcome.code() == StatusCode::kOperationIdReused ? !answer : answer;
 }
 
 Task<Result<Outcome>> PoolClient::Abort(OperationRequest request) const {

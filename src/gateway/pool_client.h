@@ -39,6 +39,8 @@ class PoolClient {
   void RecordFailedRetry() const;
   // Returns a client for which each Commit is a new operation.
   PoolClient WithoutInvocation() const;
+  // Returns a client whose Clones keep that attribute of their source, even if they set the others.
+  PoolClient WithKeptAttribute(std::string key) const;
 
   Result<Upload> CreateEmptyUpload() const { return service_.CreatePartWriter(account_).Finish(); }
   // Waits for the transfers of `upload`.
@@ -51,7 +53,8 @@ class PoolClient {
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options) const;
   Task<Result<bool>> IsDeleted(std::string namespace_name) const;
   Task<Result<pb::Properties>> ReadProperties(std::string namespace_name) const;
-  Task<Result<uint64_t>> ReadNativeChangeTimeMs(std::string namespace_name) const;
+  Task<Result<bool>> MayHaveNativeChange(std::string namespace_name, std::string revision,
+                                         uint64_t time_ms) const;
   // Creates the gateway's own namespace `namespace_name` again if it is deleted.
   Task<Status> EndDeletion(std::string namespace_name) const;
   // Returns each bucket for which the namespace `get_namespace(bucket)` was ever written.
@@ -64,6 +67,10 @@ class PoolClient {
   // Every try of an invocation must pass equal mutations, and then they execute once. If its id may
   // collide, they must be the write of one object (see GetObjectMutation), or only Removes.
   Task<Result<Outcome>> Commit(std::vector<Mutation> mutations) const;
+
+  // Returns the `answer` that the first try of the call has passed for `question`. Without a unique
+  // invocation id, or after an error, it returns this try's.
+  Task<bool> RecordFirstAnswer(std::string question, bool answer) const;
 
   // Refuses the operation unless it has an outcome, and returns its outcome as Commit does.
   Task<Result<Outcome>> Abort(OperationRequest request) const;
@@ -112,6 +119,7 @@ class PoolClient {
   RequestTrace* trace_ = nullptr;
   std::function<Status()> check_access_;
   std::optional<Invocation> invocation_;
+  std::string kept_attribute_key_;
 };
 
 }  // namespace deed

@@ -18,10 +18,6 @@ std::string FormatSuffix(std::string_view manifest_id) {
   return fmt::format("@{}", manifest_id.substr(0, kManifestPrefixBytes));
 }
 
-bool IsRcloneRequest(const HttpHeaders& request_headers) {
-  return FindHeader(request_headers, "User-Agent").value_or("").starts_with("rclone/");
-}
-
 }  // namespace
 
 void AddChecksums(const HttpHeaders& checksums, std::string_view manifest_id,
@@ -42,6 +38,10 @@ HttpHeaders GetChecksums(const Part& object) {
     }
   }
   return checksums;
+}
+
+bool IsRcloneRequest(const HttpHeaders& request_headers) {
+  return FindHeader(request_headers, "User-Agent").value_or("").starts_with("rclone/");
 }
 
 void AppendRcloneChecksum(const HttpHeaders& request_headers, HttpHeaders& checksums) {

@@ -22,6 +22,7 @@ HttpHeaders GetChecksums(const Part& object);
 // like a checksum, and returned in that header. Only rclone gets it, since other clients may write
 // the metadata back with other content.
 inline constexpr const char* kRcloneChecksumName = "x-amz-checksum-rclone-md5";  // No S3 algorithm.
+bool IsRcloneRequest(const HttpHeaders& request_headers);
 void AppendRcloneChecksum(const HttpHeaders& request_headers, HttpHeaders& checksums);
 // Adds that header to the `metadata` of `object`. First removes one that repeats the stored digest,
 // because rclone sends it back in a copy, and it does not name the content for which it holds.

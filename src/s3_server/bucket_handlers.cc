@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "runtime/hash.h"
 #include "s3_server/handlers.h"
 #include "s3_server/xml_request.h"
 #include "s3_server/xml_response.h"
@@ -25,6 +26,32 @@ constexpr size_t kTokenNonceBytes = 8;
 // Follows the Base64 of the nonce and the last key, and precedes the backend's revision.
 constexpr char kRevisionSeparator = '.';
 constexpr int kMaxEmptyPageCount = 64;
+// Follows the last key in a NextMarker, and precedes the backend's revision.
+constexpr std::string_view kMarkerSeparator = "[deed:";
+
+// The checksum tells the marker from a key that has the separator.
+std::string FormatMarker(const S3Call& call, const std::string& key, std::string_view revision) {
+  const std::string text = fmt::format("{}{}{}", key, kMarkerSeparator, revision);
+  return revision.empty()
+             ? key
+             : fmt::format("{}:{:08x}]", text, ComputeCrc32c(call.request.bucket + '/' + text));
+}
+
+// Splits a result of FormatMarker in `query.start_after`. Any other marker is a key.
+void ExtractMarkerRevision(const S3Call& call, S3ListQuery& query) {
+  const std::string& marker = query.start_after;
+  const size_t offset = marker.rfind(kMarkerSeparator);
+  if (offset == std::string::npos) {
+    return;
+  }
+  std::string key = marker.substr(0, offset);
+  std::string revision = marker.substr(offset + kMarkerSeparator.size());
+  revision = revision.substr(0, revision.rfind(':'));
+  if (FormatMarker(call, key, revision) == marker) {
+    query.start_after = std::move(key);
+    query.revision = std::move(revision);
+  }
+}
 
 Result<S3ListQuery> ParseListQuery(const S3Call& call, bool is_version_2) {
   DEED_RETURN_IF_ERROR(call.CheckEncodingType());
@@ -33,8 +60,9 @@ Result<S3ListQuery> ParseListQuery(const S3Call& call, bool is_version_2) {
                     .delimiter = call.GetParameter("delimiter"),
                     .start_after = call.GetParameter(is_version_2 ? "start-after" : "marker"),
                     .max_entry_count = max_keys};
-  if (const std::string token = call.GetParameter("continuation-token");
-      is_version_2 && !token.empty()) {
+  if (!is_version_2) {
+    ExtractMarkerRevision(call, query);
+  } else if (const std::string token = call.GetParameter("continuation-token"); !token.empty()) {
     const size_t separator_offset = token.find(kRevisionSeparator);
     query.revision =
         separator_offset == std::string::npos ? "" : token.substr(separator_offset + 1);
@@ -69,7 +97,8 @@ void AppendPosition(const S3Call& call, const S3ListPage& page, bool is_version_
   if (!is_version_2) {
     xml.Append("Marker", call.EncodeKey(call.GetParameter("marker")));
     if (page.next_start_after) {
-      xml.Append("NextMarker", call.EncodeKey(*page.next_start_after));
+      xml.Append("NextMarker",
+                 call.EncodeKey(FormatMarker(call, *page.next_start_after, page.revision)));
     }
     return;
   }

@@ -10,6 +10,8 @@
 #include "base/names.h"
 #include "catalog/drop_history.h"
 #include "catalog/resolved_size.h"
+#include "catalog/timeline.h"
+#include "catalog/token_codec.h"
 #include "data/disk_cache.h"
 #include "data/part_locations.h"
 #include "deed/limits.h"
@@ -279,11 +281,25 @@ Task<Result<pb::Properties>> NodeService::ReadStoredProperties(std::string names
   return core_.ReadStoredProperties(std::move(namespace_name), deadline);
 }
 
-Task<Result<uint64_t>> NodeService::ReadNativeChangeTimeMs(std::string namespace_name,
-                                                           TimePoint deadline) {
+Task<Result<bool>> NodeService::MayHaveNativeChange(std::string namespace_name,
+                                                    std::string revision, uint64_t time_ms,
+                                                    TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const MinPositions positions,
+      TokenCodec(core_.GetPoolSettings().pool_id(), namespace_name).DecodeMinRevision(revision));
   DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops,
-                           co_await core_.ReadDrops(std::move(namespace_name), deadline));
-  co_return drops.native_change_time_ms;
+                           co_await core_.ReadDrops(namespace_name, deadline));
+  for (uint32_t number = 0; number < drops.native_changes.size(); ++number) {
+    const NativeChange& change = drops.native_changes[number];
+    const auto position = positions.find(number);
+    // Without both indexes, only the times remain, which are from different clocks.
+    if (change.index > 0 && position != positions.end()
+            ? change.index > position->second.index()
+            : change.time_ms + Timeline::kMaxSkewMs >= time_ms) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 Task<Result<VersionedProperties>> NodeService::GetProperties(std::string namespace_name,

@@ -123,8 +123,10 @@ class NodeService {
 
   // The result has no version if the namespace has never had properties.
   Task<Result<pb::Properties>> ReadStoredProperties(std::string namespace_name, TimePoint deadline);
-  // Returns the time of the latest transaction that no key of the S3 gateway has sent, or 0.
-  Task<Result<uint64_t>> ReadNativeChangeTimeMs(std::string namespace_name, TimePoint deadline);
+  // Returns false if only keys of the S3 gateway have changed the namespace since `revision`, which
+  // was current at `time_ms` or later.
+  Task<Result<bool>> MayHaveNativeChange(std::string namespace_name, std::string revision,
+                                         uint64_t time_ms, TimePoint deadline);
   // See ViewClient::OpenView for `reader_principal`.
   Task<Result<View>> OpenViewForCaller(OpenViewRequest request, std::string reader_principal);
   Task<Result<View>> OpenView(OpenViewRequest request);

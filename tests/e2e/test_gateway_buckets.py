@@ -118,6 +118,30 @@ def test_refused_put_keeps_its_error_after_a_deletion(cluster, bucket):
     assert get_error(bucket.request("PUT", "key", b"new", second_try)) == "404 NoSuchKey"
 
 
+@pytest.mark.parametrize("is_deleted_first", [False, True])
+def test_refused_copy_and_part_keep_their_errors(cluster, bucket, is_deleted_first):
+    target = BucketClient(cluster, cluster.nodes[2], bucket.bucket + "-other")
+    bucket.put("key")
+    upload_id, _ = start_upload(bucket)
+    bucket.request("DELETE", "large", uploadId=upload_id).expect(204)
+
+    def send_tries(headers):
+        copy_headers = headers | {"x-amz-copy-source": f"/{bucket.bucket}/absent"}
+        part = bucket.request("PUT", "large", b"part", headers, partNumber=1, uploadId=upload_id)
+        return [get_error(part), get_error(target.request("PUT", "copy", headers=copy_headers))]
+
+    first_try, second_try = create_tries()
+    if is_deleted_first:
+        delete_namespace(cluster, bucket.bucket)
+        assert send_tries(first_try) == ["404 NoSuchBucket"] * 2
+        bucket.request("PUT").expect(200)
+        assert send_tries(second_try) == ["404 NoSuchBucket"] * 2
+    else:
+        assert send_tries(first_try) == ["404 NoSuchUpload", "404 NoSuchKey"]
+        delete_namespace(cluster, bucket.bucket)
+        assert send_tries(second_try) == ["404 NoSuchUpload", "404 NoSuchKey"]
+
+
 def test_key_of_a_bucket_that_is_renamed_back_is_never_absent(cluster, bucket):
     bucket.put("key")
     names = [bucket.bucket, bucket.bucket + "-new"]
@@ -304,6 +328,14 @@ def test_retried_copy_of_rclone_keeps_its_answer_and_its_digest(cluster, bucket,
     assert find_texts(retry, "ETag") == find_texts(first, "ETag")
     headers = target.request("HEAD", "copy", headers=rclone).headers
     assert (headers["x-amz-meta-md5chksum"], headers["x-amz-meta-mtime"]) == (RCLONE_DIGEST, "1")
+
+
+def test_copy_of_an_rclone_object_has_the_digest_header_that_its_client_has_set(bucket):
+    bucket.put("source", b"1", {"Content-MD5": RCLONE_DIGEST, "User-Agent": "rclone/v1.73"})
+    copy = {"x-amz-copy-source": f"/{bucket.bucket}/source", "x-amz-metadata-directive": "REPLACE"}
+    copy["x-amz-meta-md5chksum"] = RCLONE_DIGEST
+    bucket.request("PUT", "copy", headers=copy).expect(200)
+    assert bucket.request("HEAD", "copy").headers["x-amz-meta-md5chksum"] == RCLONE_DIGEST
 
 
 @pytest.mark.parametrize("agent", ["Botocore/1.40", "aws-sdk-cpp/1.11.833"])

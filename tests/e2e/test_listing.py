@@ -100,3 +100,39 @@ def test_expired_continuation_token_fails_after_a_merge(start_cluster, namespace
         return False
 
     wait_until(has_expired, timeout_s=60)
+
+
+def test_expired_continuation_token_continues_after_an_earlier_merge(start_cluster, namespace):
+    cluster = start_cluster(1, "--gc-retention", "0", "--gc-interval", "0.2")
+    node = cluster.nodes[0]
+    client = BucketClient(cluster, node, namespace)
+    for name in NAMES:
+        client.put(name)
+    rename = {"type": "rename", "namespace": namespace, "name": "a", "to_name": "0"}
+    node.commit(rename).expect(200)
+    first = client.request("GET", list_type=2, max_keys=2).expect(200)
+    (token,) = find_texts(first, "NextContinuationToken")
+    client.request("DELETE", "c").expect(204)
+
+    def has_continued():
+        page = client.request("GET", list_type=2, continuation_token=token).expect(200)
+        return "c" not in find_texts(page, "Contents/Key")
+
+    wait_until(has_continued, timeout_s=60)
+
+
+def test_next_marker_continues_at_the_instant_of_the_first_page(cluster, namespace):
+    client = BucketClient(cluster, cluster.nodes[0], namespace)
+    other_client = BucketClient(cluster, cluster.nodes[1], namespace)
+    keys = ["a", "b[deed:1.x:00000000]", "c", "d"]
+    for key in keys:
+        client.put(key)
+    (marker,) = find_texts(client.request("GET", max_keys=2).expect(200), "NextMarker")
+    rename = {"type": "rename", "namespace": namespace, "name": "d", "to_name": "0"}
+    cluster.nodes[0].commit(rename).expect(200)
+
+    def list_keys(marker):
+        return find_texts(other_client.request("GET", marker=marker).expect(200), "Contents/Key")
+
+    assert list_keys(marker) == ["c", "d"]
+    assert list_keys(keys[1]) == ["c"]

@@ -120,8 +120,7 @@ Task<Result<ShardDrops>> RevisionFinder::ReadDrops(std::string namespace_name, T
   for (const pb::ShardReply& reply : history.replies) {
     drops.fence.add_indexes(reply.position().index());
     drops.histories.push_back(reply.drop_history());
-    drops.native_change_time_ms =
-        std::max(drops.native_change_time_ms, reply.native_change_time_ms());
+    drops.native_changes.push_back({reply.native_change_time_ms(), reply.native_change_index()});
     drops.restores.push_back(reply.restore_history());
   }
   co_return drops;
