@@ -18,6 +18,7 @@
 #include "node/node_components.h"
 #include "placement/expiry_handover.h"
 #include "placement/fleet.h"
+#include "pool/id_records.h"
 #include "pool/namespace_listing.h"
 #include "pool/pool_upgrade.h"
 #include "repack/repacker.h"
@@ -318,6 +319,8 @@ Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller,
     encoded.operation.set_min_try_time_ms(*transaction.min_try_time_ms);
   }
   const std::optional<OperationId>& given_id = transaction.operation_id;
+  encoded.needs_id_record =
+      options.id_source == IdSource::kClient && given_id && NeedsIdRecord(*given_id);
   OperationId id = given_id ? *given_id : CreateOperationId();
   const std::string home = encoded.home;
   co_return co_await RunSubmission(components_->submitter.Submit(std::move(encoded), id, !given_id,
@@ -337,17 +340,25 @@ Task<Result<Outcome>> NodeCore::WaitForOperation(OperationRequest request) {
 }
 
 Task<Result<Outcome>> NodeCore::AbortOperation(OperationRequest request) {
-  return SubmitAbort(std::move(request), /*is_home=*/false);
+  return SubmitAbort(std::move(request), /*is_home=*/false, IdSource::kInternal);
+}
+
+Task<Result<Outcome>> NodeCore::AbortForClient(OperationRequest request) {
+  return SubmitAbort(std::move(request), /*is_home=*/false, IdSource::kClient);
 }
 
 Task<Result<Outcome>> NodeCore::AbortInHome(OperationRequest request) {
-  return SubmitAbort(std::move(request), /*is_home=*/true);
+  return SubmitAbort(std::move(request), /*is_home=*/true, IdSource::kInternal);
 }
 
-Task<Result<Outcome>> NodeCore::SubmitAbort(OperationRequest request, bool is_home) {
+Task<Result<Outcome>> NodeCore::SubmitAbort(OperationRequest request, bool is_home,
+                                            IdSource id_source) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.home_namespace));
+  const bool needs_id_record =
+      id_source == IdSource::kClient && NeedsIdRecord(request.operation_id);
   co_return co_await RunSubmission(
-      components_->outcome_client.AbortOperation(request, is_home, GetDeadline(request.timeout)),
+      components_->outcome_client.AbortOperation(request, is_home, needs_id_record,
+                                                 GetDeadline(request.timeout)),
       request.operation_id, request.home_namespace);
 }
 

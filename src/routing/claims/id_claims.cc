@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "format/shard_name.h"
+#include "pool/id_records.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -32,6 +33,26 @@ pb::Reply ConvertToBelowHorizon(pb::Reply reply) {
 bool IdClaims::AreComplete() const {
   return std::ranges::all_of(namespace_names_,
                              [this](const auto& name) { return IsComplete(name); });
+}
+
+Task<Result<std::optional<IdClaims::Denial>>> IdClaims::AcquireRecord(PoolAccess& pool,
+                                                                      TimePoint deadline) {
+  const IdRecord own_record(namespace_names_);
+  const OperationId id{CopyBytes<16>(operation_.operation_id())};
+  DEED_CO_ASSIGN_OR_RETURN(const IdRecord record,
+                           co_await own_record.CreateOrRead(pool, id, deadline));
+  if (record == own_record) {
+    co_return std::optional<Denial>();
+  }
+  // The record has the effect of an abort, or of the claim of another operation.
+  Denial denial;
+  denial.reply.set_code(pb::Reply::OK);
+  pb::Receipt& receipt = *denial.reply.mutable_receipt();
+  receipt.set_operation_id(operation_.operation_id());
+  receipt.set_refusal(pb::Receipt::ABORTED);
+  receipt.set_mutation_digest(record.IsAbort() ? 0 : kUnknownUseDigest);
+  receipt.mutable_slot();
+  co_return std::optional(std::move(denial));
 }
 
 Task<Result<std::optional<IdClaims::Denial>>> IdClaims::Acquire(TimePoint deadline) {

@@ -46,6 +46,10 @@ class IdClaims {
   // Returns true if the operation may be sent to its home shard by the current maps.
   bool AreComplete() const;
 
+  // S215. Returns nullopt if the id record has the namespaces of this operation. It must precede
+  // Acquire, since an abort follows a claim without regard to the record.
+  Task<Result<std::optional<Denial>>> AcquireRecord(PoolAccess& pool, TimePoint deadline);
+
   // Returns nullopt if AreComplete has become true. Fails with kUnavailable if a map has changed.
   Task<Result<std::optional<Denial>>> Acquire(TimePoint deadline);
 

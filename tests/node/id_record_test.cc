@@ -1,0 +1,145 @@
+// The id records of the plain ids of clients (S215), on virtual time.
+#include <vector>
+
+#include "attempt/listing.h"
+#include "pool/id_records.h"
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+using ::testing::IsEmpty;
+
+class IdRecordTest : public ::testing::Test {
+ protected:
+  static constexpr Duration kRetention = 10min;
+
+  IdRecordTest() {
+    cluster_.default_config().options.pool_settings.receipt_retention =
+        std::chrono::duration_cast<std::chrono::milliseconds>(kRetention);
+    for (const char* server_id : {"n0", "n1"}) {
+      nodes_.push_back(&cluster_.StartNode(server_id));
+    }
+  }
+
+  sim::SimNode& GetNode() { return *nodes_[0]; }
+  OperationId CreateId() { return GetNode().core().CreateOperationId(); }
+
+  // Puts one part into each of the namespaces.
+  static Task<Result<Outcome>> CommitPuts(sim::SimNode& node, std::vector<std::string> names,
+                                          OperationId id, IdSource id_source = IdSource::kClient) {
+    const Upload upload = *co_await node.StageFiles({{"data", "content"}});
+    Transaction transaction{.operation_id = id};
+    for (const std::string& name : names) {
+      transaction.mutations.emplace_back(Put{name, "part", upload});
+    }
+    co_return co_await node.core().Commit(std::move(transaction), nullptr, nullptr, nullptr,
+                                          {.id_source = id_source});
+  }
+  Result<Outcome> Submit(std::vector<std::string> names, OperationId id,
+                         IdSource id_source = IdSource::kClient) {
+    return GetNode().Run(CommitPuts(GetNode(), std::move(names), id, id_source));
+  }
+  Result<Outcome> Abort(const std::string& namespace_name, OperationId id) {
+    return nodes_[1]->Run(nodes_[1]->core().AbortForClient({namespace_name, id}));
+  }
+
+  size_t CountRecords() {
+    size_t count = 0;
+    const auto visit = [&](const ListedObject& /*object*/) { ++count; };
+    EXPECT_TRUE(GetNode()
+                    .Run(ListAllObjects(GetNode().pool(), {.prefix = kIdRecordPrefix}, visit, 30s))
+                    .ok());
+    return count;
+  }
+
+  sim::Cluster cluster_{{.latency = kExpressLatency}};
+  std::vector<sim::SimNode*> nodes_;
+};
+
+TEST_F(IdRecordTest, AReuseInAnUnrelatedNamespaceIsRejected) {
+  const OperationId id = CreateId();
+  ASSERT_THAT(ExpectOutcome(Submit({"a"}, id)), IsCommitted());
+  EXPECT_EQ(Submit({"b"}, id).code(), StatusCode::kOperationIdReused);
+  EXPECT_THAT(ListNames(GetNode(), "b"), IsEmpty());
+  EXPECT_THAT(ExpectOutcome(Submit({"a"}, id)), IsCommitted());
+}
+
+TEST_F(IdRecordTest, OneOfTwoConcurrentUsesCommits) {
+  const OperationId id = CreateId();
+  std::vector<StatusCode> codes;
+  const auto submit = [&](sim::SimNode& node, std::string name) -> Task<> {
+    std::vector<std::string> names = {std::move(name)};
+    codes.push_back((co_await CommitPuts(node, std::move(names), id)).code());
+  };
+  nodes_[0]->tasks().Spawn(submit(*nodes_[0], "a"));
+  nodes_[1]->tasks().Spawn(submit(*nodes_[1], "b"));
+  cluster_.scheduler().RunFor(1min);
+  EXPECT_THAT(codes,
+              ::testing::UnorderedElementsAre(StatusCode::kOk, StatusCode::kOperationIdReused));
+  EXPECT_EQ(ListNames(GetNode(), "a").size() + ListNames(GetNode(), "b").size(), 1);
+}
+
+TEST_F(IdRecordTest, AnAbortInAnUnrelatedNamespaceDoesNotRefuseACommittedOperation) {
+  const OperationId id = CreateId();
+  ASSERT_THAT(ExpectOutcome(Submit({"a", "b"}, id)), IsCommitted());
+  EXPECT_EQ(Abort("c", id).code(), StatusCode::kInvalidArgument);
+  EXPECT_THAT(ExpectOutcome(Abort("b", id)), IsCommitted());
+}
+
+TEST_F(IdRecordTest, AnAbortBeforeTheOperationRefusesItInEveryNamespace) {
+  const OperationId id = CreateId();
+  ASSERT_THAT(ExpectOutcome(Abort("c", id)), IsRefused(Reason::kAborted));
+  EXPECT_THAT(ExpectOutcome(Submit({"a"}, id)), IsRefused(Reason::kAborted));
+  EXPECT_THAT(ExpectOutcome(Abort("b", id)), IsRefused(Reason::kAborted));
+  EXPECT_THAT(ListNames(GetNode(), "a"), IsEmpty());
+}
+
+TEST_F(IdRecordTest, AnOperationThatHasOnlyItsRecordCanBeAbortedInAnyOfItsNamespaces) {
+  const OperationId id = CreateId();
+  const IdRecord record({"a", "b"});
+  ASSERT_TRUE(GetNode().Run(record.CreateOrRead(GetNode().pool(), id, kNoDeadline)).ok());
+  EXPECT_THAT(ExpectOutcome(Abort("b", id)), IsRefused(Reason::kAborted));
+  EXPECT_THAT(ExpectOutcome(Submit({"a", "b"}, id)), IsRefused(Reason::kAborted));
+}
+
+// An earlier release has stored no record, so a later use of the id may get it.
+TEST_F(IdRecordTest, AnOperationWithoutARecordKeepsItsOutcome) {
+  for (const bool is_abort : {false, true}) {
+    const std::string home = is_abort ? "a" : "b";
+    const OperationId id = CreateId();
+    ASSERT_THAT(ExpectOutcome(Submit({home}, id, IdSource::kInternal)), IsCommitted());
+    ASSERT_TRUE((is_abort ? Abort("c", id) : Submit({"c"}, id)).ok());
+    EXPECT_THAT(ExpectOutcome(Submit({home}, id)), IsCommitted());
+    EXPECT_THAT(ExpectOutcome(Abort(home, id)), IsCommitted());
+  }
+}
+
+TEST_F(IdRecordTest, AnAlignedOrDerivedIdGetsNoRecord) {
+  EXPECT_THAT(ExpectOutcome(Submit({"a"}, CreateId().AlignWith("a", "part"))), IsCommitted());
+  const OperationId derived = OperationId::Derive(CreateId().GetTimestampMs(), "key");
+  EXPECT_THAT(ExpectOutcome(Submit({"b"}, derived)), IsCommitted());
+  EXPECT_EQ(CountRecords(), 0);
+}
+
+// Each directory has more than a page of records, and its live ones follow its expired ones.
+TEST_F(IdRecordTest, TheCollectorDeletesOnlyTheRecordsOfExpiredIds) {
+  constexpr size_t kCountPerAge = 2400;
+  sim::SimNode& node = GetNode();
+  const IdRecord record({"a"});
+  const uint64_t now_ms = CreateId().GetTimestampMs();
+  const auto create = [&](size_t index) -> Task<Status> {
+    std::array<uint8_t, 16> bytes = node.runtime().GenerateBytes<16>();
+    bytes.back() = index / 2 % 2;
+    const OperationId id = OperationId::Create(now_ms + index % 2 * (60min / 1ms), bytes);
+    co_return (co_await record.CreateOrRead(node.pool(), id, kNoDeadline)).status();
+  };
+  ASSERT_TRUE(node.Run(RunInParallel(node.runtime(), 2 * kCountPerAge, 64, create)).ok());
+  cluster_.scheduler().RunFor(kRetention - 1min);
+  EXPECT_EQ(CountRecords(), 2 * kCountPerAge);
+  cluster_.scheduler().RunFor(kRetention / 2);
+  EXPECT_EQ(CountRecords(), kCountPerAge);
+}
+
+}  // namespace
+}  // namespace deed
