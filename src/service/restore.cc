@@ -211,7 +211,7 @@ class Restorer {
         : Status();
   }
 
-  // S151. Without a restart, the target has no parts of another table.
+  // S151. Without a restart, the check for successors has compared the sequences.
   Task<Status> PlanSequences() {
     if (!record_.run().restarts() || record_.run().part_count() > 0) {
       co_return Status();
@@ -304,7 +304,7 @@ class Restorer {
         conflicts_.reset();
       }
       Result<std::vector<AbsentPart>> selected =
-          co_await SelectAbsentParts(page, std::exchange(parts, {}));
+          co_await SelectAbsentParts(page, is_last_page, std::exchange(parts, {}));
       // The target's parts may be those of a run whose proof has been stored since the last load.
       if (selected.code() == StatusCode::kPreconditionFailed && !record_.FindCheckedTarget()) {
         DEED_CO_RETURN_IF_ERROR(co_await ReloadRecord());
@@ -338,8 +338,10 @@ class Restorer {
 
   // Returns the parts of `page` that the run must bind. It keeps the copies of `previous_parts`.
   Task<Result<std::vector<AbsentPart>>> SelectAbsentParts(std::span<const PartInfo> page,
+                                                          bool is_last_page,
                                                           std::vector<AbsentPart> previous_parts) {
-    DEED_CO_ASSIGN_OR_RETURN(const auto histories, co_await record_.FindHistories(page));
+    DEED_CO_ASSIGN_OR_RETURN(const auto histories,
+                             co_await record_.FindHistories(page, is_last_page));
     const DroppedParts dropped(drops_, page);
     PartIterator target = ListTarget(last_name_);
     std::vector<AbsentPart> parts;

@@ -1,16 +1,19 @@
 #include "service/restore_record.h"
 
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <utility>
 #include <variant>
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/drop_history.h"
 #include "catalog/token_codec.h"
 #include "data/part_encoder.h"
 #include "data/staged_upload.h"
 #include "deed/limits.h"
+#include "runtime/combinators.h"
 #include "runtime/hash.h"
 #include "service/part_iterator.h"
 #include "service/prefix_index.h"
@@ -33,9 +36,15 @@ class EmptyUpload final : public StagedUpload {
   StagedContent content_;
 };
 
-// The pool id keeps the records of a copied namespace from applying to another pool.
-std::string GetGuardName(const std::string& pool_id, const std::string& target_namespace) {
-  return "target-" + EncodeHex(ViewBytes(ComputeSha256(pool_id + target_namespace)).substr(0, 16));
+// A repair that discards records enters the restore history of their shard (S175).
+Task<Status> ReadRecordGeneration(NodeCore& core, TimePoint deadline, uint64_t& generation) {
+  DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops,
+                           co_await core.ReadDrops(kRestoreNamespace, deadline));
+  generation = 0;
+  for (const pb::RestoreHistory& history : drops.restores) {
+    generation += history.index();
+  }
+  co_return Status();
 }
 
 bool HaveSameRevision(const pb::RestoreRun& a, const pb::RestoreRun& b) {
@@ -102,13 +111,39 @@ RestoreRecord::RestoreRecord(Runtime& runtime, NodeCore& core, const RestoreRequ
       core_(core),
       request_(request),
       pool_id_(GetPoolIdBytes(core)),
-      guard_name_(GetGuardName(pool_id_, request.to_namespace)),
-      id_name_(guard_name_ + kRecordIdSuffix),
-      run_name_(guard_name_ + "-" + EncodeHex(ViewBytes(runtime.GenerateBytes<8>()))),
       last_name_(request.start_after),
-      names_{{ComputeNameDigest(request.start_after), request.start_after}} {}
+      names_{{ComputeNameDigest(request.start_after), request.start_after}} {
+  SelectGeneration(0);
+}
+
+void RestoreRecord::SelectGeneration(uint64_t generation) {
+  generation_ = generation;
+  guard_name_ = GetGuardName(request_.to_namespace);
+  id_name_ = guard_name_ + kRecordIdSuffix;
+  run_name_ = guard_name_ + "-" + EncodeHex(ViewBytes(runtime_.GenerateBytes<8>()));
+  checked_target_.Clear();
+}
+
+// The pool id keeps the records of a copied namespace from applying to another pool.
+std::string RestoreRecord::GetGuardName(const std::string& target_namespace) const {
+  return (generation_ == 0 ? "target-" : fmt::format("target{}-", generation_)) +
+         EncodeHex(ViewBytes(ComputeSha256(pool_id_ + target_namespace)).substr(0, 16));
+}
 
 Task<Status> RestoreRecord::Load() {
+  for (uint64_t generation = 0;; SelectGeneration(generation)) {
+    const TimePoint deadline = runtime_.GetTime() + ClampTimeout(request_.timeout);
+    std::array reads{LoadParts(), ReadRecordGeneration(core_, deadline, generation)};
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunInParallel(runtime_, reads.size(), reads.size(),
+                               [&](size_t index) { return std::move(reads.at(index)); }));
+    if (generation == generation_) {
+      co_return Status();
+    }
+  }
+}
+
+Task<Status> RestoreRecord::LoadParts() {
   PartIterator parts(runtime_, core_, kRestoreNamespace,
                      {.prefix = guard_name_, .limit = kMaxListLimit, .include_attributes = true},
                      request_.timeout);
@@ -229,7 +264,8 @@ Task<Result<const RestoreRecord::StoredRun*>> RestoreRecord::FindContinuedRun() 
       const PartInfo start{.name = request_.start_after};
       bool contains_start = run.start_after_digest() == run_.start_after_digest();
       if (!contains_start && start.name.starts_with(request_.prefix)) {
-        DEED_CO_ASSIGN_OR_RETURN(const auto range, co_await LocateRun(run, {&start, 1}));
+        DEED_CO_ASSIGN_OR_RETURN(const auto range,
+                                 co_await LocateRun(run, {&start, 1}, /*is_last_page=*/false));
         contains_start = range.second > 0;
       }
       if (contains_start) {
@@ -266,7 +302,7 @@ Task<Result<bool>> RestoreRecord::ShouldRequireProcessedNames() {
 }
 
 Task<Result<std::vector<RestoreRecord::NameHistory>>> RestoreRecord::FindHistories(
-    std::span<const PartInfo> parts) {
+    std::span<const PartInfo> parts, bool is_last_page) {
   std::vector<NameHistory> histories(parts.size());
   size_t undecided_count = parts.size();
   PrefixIndex index(parts);
@@ -276,8 +312,9 @@ Task<Result<std::vector<RestoreRecord::NameHistory>>> RestoreRecord::FindHistori
         !HaveSameState(run, run_)) {
       continue;
     }
-    DEED_CO_ASSIGN_OR_RETURN(const auto range,
-                             co_await LocateRun(run, index.FindParts(run.prefix_digest())));
+    DEED_CO_ASSIGN_OR_RETURN(
+        const auto range,
+        co_await LocateRun(run, index.FindParts(run.prefix_digest()), is_last_page));
     const auto& [scope, processed_count] = range;
     if (run.restarts() && run.sequence() > run_.sequence() && !scope.empty()) {
       co_return MakeError(StatusCode::kPreconditionFailed,
@@ -296,15 +333,12 @@ Task<Result<std::vector<RestoreRecord::NameHistory>>> RestoreRecord::FindHistori
 }
 
 Task<Result<std::pair<std::span<const PartInfo>, size_t>>> RestoreRecord::LocateRun(
-    const pb::RestoreRun& run, std::span<const PartInfo> parts) {
+    const pb::RestoreRun& run, std::span<const PartInfo> parts, bool is_last_page) {
   if (parts.empty() || run.part_count() == 0) {
     co_return std::pair(parts.first(0), size_t{0});
   }
-  // Two runs over one listing compare by their counts, which saves the search for a name.
-  if (run.prefix_digest() == run_.prefix_digest() &&
-      run.start_after_digest() == run_.start_after_digest() && HaveSameRevision(run, run_)) {
-    const uint64_t count = run.part_count() - std::min(run.part_count(), run_.part_count());
-    co_return std::pair(parts, std::min<size_t>(count, parts.size()));
+  if (const std::optional<size_t> count = CountProcessedParts(run, parts, is_last_page)) {
+    co_return std::pair(parts, *count);
   }
   const std::string prefix = parts.front().name.substr(0, GetNameSize(run.prefix_digest()));
   DEED_CO_ASSIGN_OR_RETURN(const std::string first_name, co_await FindLowerBound(run, prefix));
@@ -316,6 +350,32 @@ Task<Result<std::pair<std::span<const PartInfo>, size_t>>> RestoreRecord::Locate
     end = std::ranges::upper_bound(parts, last_name, {}, &PartInfo::name);
   }
   co_return std::pair(parts, static_cast<size_t>(end - parts.begin()));
+}
+
+std::optional<size_t> RestoreRecord::CountProcessedParts(const pb::RestoreRun& run,
+                                                         std::span<const PartInfo> parts,
+                                                         bool is_last_page) {
+  if (run.prefix_digest() != run_.prefix_digest() ||
+      run.start_after_digest() != run_.start_after_digest() || !HaveSameRevision(run, run_)) {
+    return std::nullopt;
+  }
+  if (run.is_finished()) {
+    return parts.size();
+  }
+  if (run.has_other_listing() || run_.has_other_listing()) {
+    return std::nullopt;
+  }
+  // The state before a drop keeps its revision if a repair discards some of its parts.
+  const uint64_t count = run.part_count() - std::min(run.part_count(), run_.part_count());
+  const auto last_part = std::ranges::find_if(parts, [&](const PartInfo& part) {
+    return ComputeNameDigest(part.name) == run.last_name_digest();
+  });
+  if (last_part == parts.end() ? count == 0 || (count > parts.size() && !is_last_page)
+                               : std::cmp_equal(count, last_part - parts.begin() + 1)) {
+    return std::min<size_t>(count, parts.size());
+  }
+  run_.set_has_other_listing(true);
+  return std::nullopt;
 }
 
 Task<Result<std::string>> RestoreRecord::FindLowerBound(const pb::RestoreRun& run,
@@ -395,10 +455,9 @@ uint64_t RestoreRecord::ComputeStateDigest() const {
 uint64_t RestoreRecord::ComputeId() const { return ComputeNameDigest(versions_.at(id_name_)); }
 
 Task<Result<uint64_t>> RestoreRecord::ReadId(std::string target_namespace) const {
-  PartIterator parts(
-      runtime_, core_, kRestoreNamespace,
-      {.prefix = GetGuardName(pool_id_, target_namespace) + kRecordIdSuffix, .limit = 1},
-      request_.timeout);
+  PartIterator parts(runtime_, core_, kRestoreNamespace,
+                     {.prefix = GetGuardName(target_namespace) + kRecordIdSuffix, .limit = 1},
+                     request_.timeout);
   DEED_CO_ASSIGN_OR_RETURN(const PartInfo* part, co_await parts.SeekTo(""));
   co_return part == nullptr ? 0 : ComputeNameDigest(part->version);
 }

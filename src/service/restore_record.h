@@ -44,7 +44,8 @@ class RestoreRecord {
   // `core` and `request` must outlive the record.
   RestoreRecord(Runtime& runtime, NodeCore& core, const RestoreRequest& request);
 
-  // Reads the guard and the runs at one instant.
+  // Reads the guard and the runs at one instant. It ignores those from before a repair that may
+  // have discarded a part of their progress.
   Task<Status> Load();
 
   // Returns the `revision` and `expiry_time_ms` that an earlier request has found for the same
@@ -64,7 +65,8 @@ class RestoreRecord {
 
   // Returns what other calls have done with `parts`, which must be the next ones of the run. It is
   // valid until the next Load. Fails if a later call has restarted the restore of one of them.
-  Task<Result<std::vector<NameHistory>>> FindHistories(std::span<const PartInfo> parts);
+  Task<Result<std::vector<NameHistory>>> FindHistories(std::span<const PartInfo> parts,
+                                                       bool is_last_page);
 
   // S102: if the run is new, or a restore of another state may have bound parts in its range since
   // the previous call, returns the least name from which the caller must check the target.
@@ -115,6 +117,9 @@ class RestoreRecord {
     pb::RestoreRun run;
   };
 
+  void SelectGeneration(uint64_t generation);
+  std::string GetGuardName(const std::string& target_namespace) const;
+  Task<Status> LoadParts();
   // Returns true if `run` may bind the rows of this run's parts under other names.
   bool IsConflicting(const pb::RestoreRun& run) const;
   uint64_t ComputeConflictingRunsDigest() const;
@@ -124,7 +129,11 @@ class RestoreRecord {
   // Returns those of `parts` that `run` is to process, and the number that it has processed. They
   // must all have its prefix.
   Task<Result<std::pair<std::span<const PartInfo>, size_t>>> LocateRun(
-      const pb::RestoreRun& run, std::span<const PartInfo> parts);
+      const pb::RestoreRun& run, std::span<const PartInfo> parts, bool is_last_page);
+  // Returns the number of `parts` that `run` has processed, if it has the listing of this run. The
+  // comparison of their counts saves the search for a name.
+  std::optional<size_t> CountProcessedParts(const pb::RestoreRun& run,
+                                            std::span<const PartInfo> parts, bool is_last_page);
   // Returns the name with `digest` in the state of `run`, whose prefix is `prefix`.
   Task<Result<std::string>> FindName(const pb::RestoreRun& run, std::string prefix,
                                      uint64_t digest);
@@ -135,8 +144,9 @@ class RestoreRecord {
   NodeCore& core_;
   const RestoreRequest& request_;
   const std::string pool_id_;
-  const std::string guard_name_;  // The prefix of the names of the runs.
-  const std::string id_name_;
+  uint64_t generation_ = 0;  // It changes when a repair discards records of kRestoreNamespace.
+  std::string guard_name_;   // The prefix of the names of the runs.
+  std::string id_name_;
   std::map<std::string, std::string> versions_;  // Of all its parts, by name.
   std::vector<StoredRun> runs_;                  // Newest first.
   std::vector<StoredRun> unstarted_runs_;  // They are only registered, and have no `sequence`.

@@ -12,6 +12,7 @@
 #include "node/node_components.h"
 #include "service/part_iterator.h"
 #include "service/restore_target.h"
+#include "service/restored_sequences.h"
 
 namespace deed {
 
@@ -136,9 +137,10 @@ Task<Status> SuccessorCheck::RequireNoOtherParts(const std::string& absent_name)
   const auto list_parts = [&](const std::string& name, const std::string& revision) {
     return PartIterator(runtime_, core_, name, {.revision = revision}, request_.timeout);
   };
+  std::vector<uint64_t> other_sequences;
   const Status status = co_await CheckTargetParts(
       core_, request_, list_parts(request_.namespace_name, state_revision_),
-      list_parts(request_.to_namespace, current.revision), "");
+      list_parts(request_.to_namespace, current.revision), "", &other_sequences);
   // The view of the drop of a prefix does not show the other names of the state.
   const bool is_state_partial =
       !request_.prefix.empty() &&
@@ -153,6 +155,10 @@ Task<Status> SuccessorCheck::RequireNoOtherParts(const std::string& absent_name)
         QuoteText(absent_name), QuoteText(request_.to_namespace));
   }
   DEED_CO_RETURN_IF_ERROR(status);
+  // S151: a clone or an upload of a part of the state has a sequence of the target.
+  DEED_CO_RETURN_IF_ERROR(co_await CheckAbsentSequences(
+      request_, list_parts(request_.namespace_name, state_revision_),
+      list_parts(request_.to_namespace, current.revision), std::move(other_sequences)));
   record_.RecordCheckedTarget(current.revision, current.parts.empty() && !current.is_truncated);
   co_return Status();
 }

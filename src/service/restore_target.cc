@@ -51,7 +51,8 @@ Task<Status> CompareParts(NodeCore& core, const RestoreRequest& request,
 }
 
 Task<Status> CheckTargetParts(NodeCore& core, const RestoreRequest& request, PartIterator source,
-                              PartIterator target, std::string min_name) {
+                              PartIterator target, std::string min_name,
+                              std::vector<uint64_t>* other_sequences) {
   std::vector<ExistingPart> pairs;
   while (true) {
     DEED_CO_ASSIGN_OR_RETURN(const PartInfo* existing, co_await target.SeekTo(min_name));
@@ -63,6 +64,9 @@ Task<Status> CheckTargetParts(NodeCore& core, const RestoreRequest& request, Par
       co_return MakeOtherPartError(request, existing->name);
     }
     min_name = existing->name + '\0';
+    if (other_sequences != nullptr && existing->sequence != part->sequence) {
+      other_sequences->push_back(existing->sequence);
+    }
     pairs.push_back({*part, *existing});
     if (pairs.size() == kPartsPerRestoreTransaction) {
       DEED_CO_RETURN_IF_ERROR(co_await CompareParts(core, request, pairs));

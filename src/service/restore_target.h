@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "service/part_iterator.h"
 
@@ -21,8 +22,10 @@ Status MakeOtherPartError(const RestoreRequest& request, std::string_view name);
 Task<Status> CompareParts(NodeCore& core, const RestoreRequest& request,
                           std::span<const ExistingPart> pairs);
 
-// Fails unless each part of `target` from `min_name` on equals one of `source`.
+// Fails unless each part of `target` from `min_name` on equals one of `source`. Appends the
+// sequences in which they differ from those to `other_sequences`, unless that is null.
 Task<Status> CheckTargetParts(NodeCore& core, const RestoreRequest& request, PartIterator source,
-                              PartIterator target, std::string min_name);
+                              PartIterator target, std::string min_name,
+                              std::vector<uint64_t>* other_sequences = nullptr);
 
 }  // namespace deed

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/names.h"
 #include "catalog/sequence_reservation.h"
 #include "routing/writes/operation_validation.h"
 
@@ -37,6 +38,28 @@ Task<Status> ReserveSequences(NodeCore& core, const RestoreRequest& request,
   co_return outcome.kind == OutcomeKind::kCommitted
       ? Status()
       : Status(StatusCode::kUnavailable, outcome.message);
+}
+
+Task<Status> CheckAbsentSequences(const RestoreRequest& request, PartIterator source,
+                                  PartIterator target, std::vector<uint64_t> used_sequences) {
+  std::ranges::sort(used_sequences);
+  while (!used_sequences.empty() && source.has_more_pages()) {
+    DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await source.TakePage());
+    for (const PartInfo& part : page) {
+      if (!std::ranges::binary_search(used_sequences, part.sequence)) {
+        continue;
+      }
+      DEED_CO_ASSIGN_OR_RETURN(const PartInfo* existing, co_await target.SeekTo(part.name));
+      if (existing == nullptr || existing->name != part.name) {
+        co_return MakeError(StatusCode::kPreconditionFailed,
+                            "part {} has the sequence {}, which another part of namespace {} has; "
+                            "restore into an empty namespace, or pass restart (--restart) to add "
+                            "an offset to the sequences",
+                            QuoteText(part.name), part.sequence, QuoteText(request.to_namespace));
+      }
+    }
+  }
+  co_return Status();
 }
 
 Task<Result<uint64_t>> FindSequenceOffset(PartIterator source, PartIterator target,

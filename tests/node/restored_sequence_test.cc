@@ -139,7 +139,8 @@ TEST_P(RestoredSequenceTest, AWriteAtTheStartOfARestoreRepeatsNoSequence) {
 }
 
 TEST_P(RestoredSequenceTest, AnUndecidedWriteFromBeforeARestoreRepeatsNoSequence) {
-  for (const bool restarts : {false, true}) {
+  for (int step = 0; step < 6; ++step) {  // The write takes three of the delayed PUTs.
+    const bool restarts = step % 2 == 1;
     const std::string source = fmt::format("source{}", fill_count_);
     FillSourceWithNextSequences(source);
     ASSERT_THAT(Publish(*node_, "home", "own"), IsCommitted());
@@ -151,10 +152,26 @@ TEST_P(RestoredSequenceTest, AnUndecidedWriteFromBeforeARestoreRepeatsNoSequence
         .namespace_name = "home", .name = "own", .to_name = "own", .to_namespace = "target"};
     const auto write =
         SpawnFuture(node_->tasks(), node_->core().Commit({{move, Remove{"slow", source}}}));
-    cluster_.scheduler().RunFor(100ms);
+    cluster_.scheduler().RunFor(100ms + step / 2 * 500ms);
     ExpectUniqueSequences(CreateRequest(source, "target"), restarts, write);
     other_node_->store().SetInterceptor(nullptr);
   }
+}
+
+TEST_P(RestoredSequenceTest, ARestoreBesideACloneRepeatsNoSequence) {
+  FillSourceWithNextSequences("source");
+  const Clone clone{
+      .namespace_name = "source", .name = "p999", .to_name = "p999", .to_namespace = "target"};
+  ASSERT_THAT(Commit(*node_, {{clone}}), IsCommitted());
+  RestoreRequest request = CreateRequest("source", "target");
+  EXPECT_THAT(node_->Run(RestoreParts(node_->runtime(), node_->core(), {}, request, kNoDeadline))
+                  .status()
+                  .message(),
+              ::testing::HasSubstr("which another part of namespace"));
+  request.restarts = true;
+  RestoreTable(request);
+  const auto sequences = ListSequences("target");
+  EXPECT_GT(sequences.at("p1"), sequences.at("p999"));
 }
 
 TEST_P(RestoredSequenceTest, TheFeedShowsOnlyTheRestoredParts) {
