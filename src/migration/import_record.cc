@@ -46,6 +46,12 @@ Put CreateTableMarker(std::string marker_namespace, std::string name) {
           .is_empty = true};
 }
 
+// S104. Changes nothing, since no part has this version. It makes a change of markers that follows
+// from the state of a table a transaction across namespaces, which the views of a backup order.
+Remove CreateTableLock(std::string namespace_name, std::string marker_name) {
+  return {std::move(namespace_name), std::move(marker_name), "none", /*ignore_missing=*/true};
+}
+
 Task<Status> CommitMarkers(const NodeClient& node, std::vector<Mutation> mutations) {
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await node.Commit(std::move(mutations)));
   co_return outcome.kind == OutcomeKind::kCommitted
@@ -225,7 +231,7 @@ Task<Status> ImportRecord::RetireMarkers(MarkerVersions markers,
       continue;
     }
     if (batches.empty() || batches.back().size() >= kMarkersPerRemoval) {
-      batches.emplace_back();
+      batches.push_back({CreateTableLock(namespace_name_, name)});
     }
     batches.back().emplace_back(Remove{marker_namespace_, name, version, /*ignore_missing=*/true});
     if (!is_forgotten) {
@@ -267,7 +273,8 @@ Task<Result<bool>> ImportRecord::BelongsToTable() const {
 }
 
 Task<Status> ImportRecord::AssignToTable() const {
-  return CommitMarkers(node_, {CreateTableMarker(marker_namespace_, table_marker_name_)});
+  return CommitMarkers(node_, {CreateTableLock(namespace_name_, table_marker_name_),
+                               CreateTableMarker(marker_namespace_, table_marker_name_)});
 }
 
 Task<Result<bool>> ImportRecord::HasMarker(std::string_view name) const {
