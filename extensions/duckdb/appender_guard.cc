@@ -14,6 +14,10 @@ namespace {
   ThrowUnsupported("an appender or an ADBC ingest outside BEGIN and COMMIT");
 }
 
+bool IsRunningStatement(ClientContext& context) {
+  return context.transaction.GetActiveQuery() != MAXIMUM_QUERY_ID;
+}
+
 class GuardedDefault : public CastExpression {
  public:
   GuardedDefault(LogicalType type, unique_ptr<ParsedExpression> value,
@@ -33,10 +37,6 @@ class GuardedDefault : public CastExpression {
 };
 
 }  // namespace
-
-bool IsRunningStatement(ClientContext& context) {
-  return context.transaction.GetActiveQuery() != MAXIMUM_QUERY_ID;
-}
 
 bool IsAppenderFlush(ClientContext& context) {
   return IsRunningStatement(context) &&

@@ -10,8 +10,6 @@
 
 namespace duckdb::deedstore {
 
-bool IsRunningStatement(ClientContext& context);
-
 // Returns true while the connection runs the INSERT statement of a table's appender.
 bool IsAppenderFlush(ClientContext& context);
 

@@ -5,9 +5,9 @@
 
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/connection_manager.hpp"
+#include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/planner/extension_callback.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
-#include "extensions/duckdb/appender_guard.h"
 #include "extensions/duckdb/commit_statement.h"
 #include "extensions/duckdb/table_definition.h"
 
@@ -20,23 +20,33 @@ constexpr std::string_view kAdbcBeginQuery = "START TRANSACTION";
 
 class ConnectionState : public ClientContextState {
  public:
-  bool has_prepared_statement() const { return has_prepared_statement_; }
+  // A transaction that precedes the extension has an unknown text.
+  explicit ConnectionState(ClientContext& context)
+      : is_adbc_transaction_(!context.transaction.IsAutoCommit()) {}
+
+  bool is_planning() const { return is_planning_; }
+  void EndPlanning() { is_planning_ = false; }
 
   // DuckDB calls this before it plans a statement, but not before it binds a relation.
   bool CanRequestRebind() override {
-    has_prepared_statement_ = true;
+    is_planning_ = true;
     return false;
   }
 
   void TransactionBegin(MetaTransaction& /*transaction*/, ClientContext& /*context*/) override {
-    has_prepared_statement_ = is_adbc_transaction_ = is_reopened_ = false;
+    is_planning_ = is_adbc_transaction_ = is_reopened_ = false;
   }
 
   void QueryBegin(ClientContext& context) override {
     // A client that has sent the driver's text itself repeats its transaction without a ROLLBACK.
     if (std::exchange(is_reopened_, false)) {
       if (IsTransactionQuery(context, TransactionType::BEGIN_TRANSACTION)) {
-        context.transaction.SetAutoCommit(true);
+        // A prepared query may have fixed the instant of the reopened transaction.
+        const transaction_t query = context.transaction.GetActiveQuery();
+        is_adbc_transaction_ = false;
+        context.transaction.Rollback(nullptr);
+        context.transaction.BeginTransaction();
+        context.transaction.SetActiveQuery(query);
       } else {
         ValidChecker::Invalidate(context.ActiveTransaction(), "The previous commit has failed");
       }
@@ -66,14 +76,14 @@ class ConnectionState : public ClientContextState {
 
  private:
   // These three describe the current transaction.
-  bool has_prepared_statement_ = false;
+  bool is_planning_ = false;
   bool is_adbc_transaction_ = false;
   bool is_reopened_ = false;                       // And it has run no statement.
   shared_ptr<AttachedDatabase> rolled_back_pool_;  // By the running statement.
 };
 
 ConnectionState& GetConnectionState(ClientContext& context) {
-  return *context.registered_state->GetOrCreate<ConnectionState>(kConnectionStateKey);
+  return *context.registered_state->GetOrCreate<ConnectionState>(kConnectionStateKey, context);
 }
 
 class ConnectionCallback : public ExtensionCallback {
@@ -85,14 +95,18 @@ class ConnectionCallback : public ExtensionCallback {
 
 void RegisterConnectionStates(DatabaseInstance& instance) {
   instance.config.extension_callbacks.push_back(make_uniq<ConnectionCallback>());
+  // The transaction of a statement stays open until its result has been read to the end.
+  instance.config.optimizer_extensions.emplace_back().optimize_function =
+      [](OptimizerExtensionInput& input, unique_ptr<LogicalOperator>&) {
+        GetConnectionState(input.context).EndPlanning();
+      };
   for (const auto& context : ConnectionManager::Get(instance).GetConnectionList()) {
     GetConnectionState(*context);
   }
 }
 
 void CheckRelationWrite(ClientContext& context) {
-  if (context.transaction.IsAutoCommit() && !IsRunningStatement(context) &&
-      !GetConnectionState(context).has_prepared_statement()) {
+  if (context.transaction.IsAutoCommit() && !GetConnectionState(context).is_planning()) {
     ThrowUnsupported("the update or delete of a relation outside BEGIN and COMMIT");
   }
 }

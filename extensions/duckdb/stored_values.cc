@@ -55,12 +55,48 @@ void CheckRoundTrip(const Column& column, Vector& values, ValueIndexes& indexes,
   }
 }
 
+// Gives a flat vector children of its own, which refer to the same data.
+void UnshareChildren(Vector& values, idx_t value_count) {
+  Vector copy(values.GetType(), std::max<idx_t>(value_count, 1));
+  if (values.GetType().InternalType() == PhysicalType::STRUCT) {
+    const auto& fields = StructVector::GetEntries(values);
+    for (idx_t index = 0; index < fields.size(); ++index) {
+      StructVector::GetEntries(copy)[index]->Reference(*fields[index]);
+    }
+  } else if (values.GetType().InternalType() == PhysicalType::LIST) {
+    std::copy_n(FlatVector::GetData<list_entry_t>(values), value_count,
+                FlatVector::GetData<list_entry_t>(copy));
+    ListVector::GetEntry(copy).Reference(ListVector::GetEntry(values));
+    ListVector::SetListSize(copy, ListVector::GetListSize(values));
+  } else {
+    ArrayVector::GetEntry(copy).Reference(ArrayVector::GetEntry(values));
+  }
+  values.Reference(copy);
+}
+
+// Some functions and Arrow arrays leave the children of a NULL valid. The Parquet writer would
+// store them as the values of later rows. Other vectors may share the children and their masks.
+void SetOtherValuesNull(Vector& values, idx_t value_count, const ValueIndexes& valid_indexes) {
+  if (values.GetType().IsNested()) {
+    UnshareChildren(values, value_count);
+  }
+  ValidityMask validity(std::max<idx_t>(value_count, 1));
+  validity.SetAllInvalid(value_count);
+  for (const sel_t index : valid_indexes) {
+    validity.SetValid(index);
+  }
+  FlatVector::SetValidity(values, validity);
+}
+
 // `indexes` selects the reachable ones of the `value_count` values.
 bool CheckSelectedValues(const Column& column, Vector& values, idx_t value_count,
                          ValueIndexes indexes) {
   values.Flatten(value_count);
   const ValidityMask& validity = FlatVector::Validity(values);
   std::erase_if(indexes, [&](sel_t index) { return !validity.RowIsValid(index); });
+  if (column.type.IsNested()) {
+    SetOtherValuesNull(values, value_count, indexes);
+  }
   ValueIndexes child_indexes;
   const auto select_children = [&](idx_t offset, idx_t length) {
     for (idx_t index = offset; index < offset + length; ++index) {

@@ -6,8 +6,9 @@
 namespace duckdb::deedstore {
 
 // Throws InvalidInputException for a value of `column`, at any depth, that cannot be stored
-// exactly. Flattens `values`. Returns false if they have a NaN or a negative zero, which a Parquet
-// dictionary would replace with an equal number that has other bits.
+// exactly. Flattens `values`, and makes all that is below a NULL a NULL too. Returns false if they
+// have a NaN or a negative zero, which a Parquet dictionary would replace with an equal number that
+// has other bits.
 bool CheckStoredValues(const Column& column, Vector& values, idx_t row_count);
 
 }  // namespace duckdb::deedstore

@@ -6,6 +6,6 @@
 
 **Cause.** DuckDB's `TableRelation::Update` and `Delete` discard the result of their statement. On a pool, every conflict and store fault is reported there.
 
-**Fix.** Both are refused in autocommit mode, during the binding that precedes the statement, whose error does reach the caller. That binding is the only one outside a statement and a preparation. Within `BEGIN`, the `COMMIT` reports the outcome. The cost is that such programs need `BEGIN` and `COMMIT`.
+**Fix.** Both are refused in autocommit mode, during the binding that precedes the statement, whose error does reach the caller. That binding is the only one outside the planning of a statement. Within `BEGIN`, the `COMMIT` reports the outcome. The cost is that such programs need `BEGIN` and `COMMIT`.
 
 **Tests.** `test_update_of_a_relation_needs_a_transaction`. `Delete` exists only in C++, and has no test.

@@ -181,23 +181,26 @@ def use_relations(attach_sql):
 
 
 def update_relation(attach_sql):
-    """Returns the error in autocommit mode. The other updates use a later connection too."""
+    """Returns the errors in autocommit mode. The other updates use a later connection too."""
     from duckdb_connection import duckdb  # noqa: PLC0415
 
     connection, error_type = connect_python(attach_sql)
     connection.execute("INSERT INTO t VALUES (1)")
     increment = {"id": duckdb.ColumnExpression("id") + 10}
-    error = None
-    try:
-        connection.table("t").update(increment)
-    except error_type as exception:
-        error = str(exception)
+    errors = []
+    for fetch_rows in (connection.fetchall, connection.fetchone):
+        connection.execute("FROM t")
+        fetch_rows()
+        try:
+            connection.table("t").update(increment)
+        except error_type as exception:
+            errors.append(str(exception))
     connection.begin().table("t").update(increment)
     connection.commit()
     connection.cursor().executemany("UPDATE db.t SET id = id + ?", [[100], [100]])
     connection.cursor().execute("DELETE FROM db.t WHERE ? = ?", [1, 2])
     connection.close()
-    return error
+    return errors
 
 
 def drop_table_after_fork(attach_sql):

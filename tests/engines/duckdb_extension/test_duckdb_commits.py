@@ -95,7 +95,8 @@ def test_transaction_is_repeated_without_a_rollback(attach, process, begin_sql):
 
 
 def test_update_of_a_relation_needs_a_transaction(store, process):
-    assert "outside BEGIN and COMMIT" in run_scenario(store, "update_relation")
+    errors = run_scenario(store, "update_relation")
+    assert ["outside BEGIN and COMMIT" in error for error in errors] == [True, True]
     assert process.run_sql("FROM t") == [[211]]
 
 

@@ -14,6 +14,14 @@ CASES = {
     "distinct_from_struct": """
         CREATE TABLE t AS SELECT i, md5(i::TEXT) s, {a: i % 2, b: i % 5} v FROM range(5000) r(i)
         FROM t WHERE v IS DISTINCT FROM {a: 0, b: 0}""",
+    "valid_fields_of_null_struct": """
+        CREATE TABLE t AS SELECT i, list_select([{a: i, s: 's'}], [1, 2]) v FROM range(5000) r(i)
+        INSERT INTO t SELECT i, list_where([{a: i, s: 'x'}], [true, true]) FROM range(3) r(i)
+        CREATE TABLE u AS SELECT i, list_select([{a: [i], b: {c: i}}], [2, 1]) v FROM range(9) r(i)
+        CREATE TABLE w AS SELECT list_select([array_value({a: i})], [2, 1]) v FROM range(9) r(i)
+        FROM t
+        FROM u
+        FROM w""",
     "names_of_hidden_columns": """
         CREATE TABLE files AS SELECT range id FROM range(9)
         CREATE TABLE t AS SELECT range file_index, range file_row_number FROM range(10)
