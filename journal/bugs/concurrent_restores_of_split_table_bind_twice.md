@@ -11,4 +11,4 @@ the operation was overwritten without a condition, so nothing conflicted.
 
 **Cost.** One refused transaction for the loser.
 
-**Test.** `SplitRestoreTest.ConcurrentRequestsBesideAWriterShareOneRevision`.
+**Test.** `ConcurrentRestoreTest.RequestsBesideAWriterShareOneRevision`.

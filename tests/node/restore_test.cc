@@ -731,7 +731,9 @@ TEST_F(RestoreTest, RestoreFailsOnceAnotherStateHasAddedItsOwnParts) {
   first.call_id = GetNode().core().CreateOperationId();
   const Result<RestoreProgress> progress = Restore(first, TimePoint());
   ASSERT_TRUE(Restore(second).ok());
-  EXPECT_EQ(Restore(CreateContinuation(first, *progress)).code(), StatusCode::kPreconditionFailed);
+  const Status status = Restore(CreateContinuation(first, *progress)).status();
+  EXPECT_EQ(status.code(), StatusCode::kPreconditionFailed);
+  EXPECT_THAT(status.message(), testing::HasSubstr("that the restored state lacks"));
   EXPECT_THAT(ListNames(GetNode(), "copy"), SizeIs(1001));
 }
 
@@ -1091,7 +1093,12 @@ TEST_F(SplitRestoreTest, ARevisionIsThatOfADropOnlyInAllShards) {
   }
 }
 
-TEST_F(SplitRestoreTest, ConcurrentRequestsBesideAWriterShareOneRevision) {
+// The parameter is the prefix of the second request. With another one, that request has a run of
+// its own, of which the first learns only through the guard (S90).
+class ConcurrentRestoreTest : public SplitRestoreTest,
+                              public testing::WithParamInterface<const char*> {};
+
+TEST_P(ConcurrentRestoreTest, RequestsBesideAWriterShareOneRevision) {
   Split();
   RunFor(20s);
   CommitMutations({CreatePut(GetNode(), "t", "p0")});
@@ -1112,13 +1119,18 @@ TEST_F(SplitRestoreTest, ConcurrentRequestsBesideAWriterShareOneRevision) {
       node.tasks(), RestoreParts(node.runtime(), node.core(), stage_part, request, kNoDeadline));
   RunFor(1s);
   CommitMutations({CreatePut(GetNode(), "t", "later")});
-  ASSERT_TRUE(Restore(request).ok());
+  RestoreRequest second = request;
+  second.prefix = GetParam();
+  ASSERT_TRUE(Restore(second).ok());
   CommitMutations({Rename{"copy", "p0", "merged"}});
   is_resumed.Set(true);
   RunFor(10s);
-  EXPECT_EQ(first.Get().code(), StatusCode::kPreconditionFailed);
+  EXPECT_EQ(first.Get().code(),
+            second.prefix == request.prefix ? StatusCode::kPreconditionFailed : StatusCode::kOk);
   EXPECT_THAT(ListNames(GetNode(), "copy"), ElementsAre("merged"));
 }
+
+INSTANTIATE_TEST_SUITE_P(Prefixes, ConcurrentRestoreTest, testing::Values("p", "p0"));
 
 TEST_F(SplitRestoreTest, ARestartWithAnotherRevisionEndsTheEarlierCall) {
   Split();
