@@ -6,9 +6,11 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/names.h"
 #include "migration/part_importer.h"
 #include "migration/source_parts.h"
 #include "migration/source_reader.h"
+#include "service/identity_parts.h"
 
 namespace deed {
 namespace {
@@ -18,9 +20,8 @@ constexpr uint64_t kMaxFailedPartCount = 1000;
 // More large parts at once would only wait for the node's buffers.
 constexpr uint64_t kMinLargePartMemoryBytes = uint64_t{32} << 20;
 
-// Such a part tells an engine that its table is complete (docs/duckdb.md).
 bool IsIdentityPart(const PlainPart& part) {
-  return part.name.starts_with("table/") && part.files.empty();
+  return IsIdentityPartName(part.name) && part.files.empty();
 }
 
 class ImportRun {
@@ -60,27 +61,30 @@ class ImportRun {
     DEED_CO_ASSIGN_OR_RETURN(const bool is_complete, co_await AreOtherPartsImported());
     for (PlainPart& part : identity_parts_) {
       Status error;
-      if (!is_complete) {
+      if (!is_complete && part.name != options_.selection.prefix) {
         DEED_CO_ASSIGN_OR_RETURN(const auto stored,
                                  co_await node_.FindPart(options_.namespace_name, part.name));
-        error = stored
-                    ? Status()
-                    : Status(StatusCode::kPreconditionFailed,
-                             "it makes the table readable, which may still lack other parts; "
-                             "once all shares have imported those, repeat this run, or import it "
-                             "with --prefix table/");
+        error =
+            stored ? Status()
+                   : MakeError(StatusCode::kPreconditionFailed,
+                               "it makes the table readable, which may still lack other parts; "
+                               "once all shares and prefixes have imported those, repeat this run, "
+                               "or import it in any case with --prefix {}",
+                               QuoteText(part.name));
       }
       DEED_CO_RETURN_IF_ERROR(co_await AddJob(std::move(part), std::move(error)));
     }
     co_return co_await pipeline_.Finish();
   }
 
-  // With a prefix, the operator chooses the order.
   Task<Result<bool>> AreOtherPartsImported() {
-    const bool has_no_failure = pipeline_.report().failed_part_count == 0;
-    if (!has_no_failure || options_.selection.share.count == 1 ||
-        !options_.selection.prefix.empty()) {
-      co_return has_no_failure;
+    DEED_CO_ASSIGN_OR_RETURN(const ExportSummary summary,
+                             co_await SummarizeExport(node_.runtime(), source_));
+    if (pipeline_.report().failed_part_count > 0 || summary.lacks_indexes || summary.has_prefix) {
+      co_return false;
+    }
+    if (options_.selection.share.count == 1 && options_.selection.prefix.empty()) {
+      co_return true;
     }
     std::set<std::string> names;
     DEED_CO_RETURN_IF_ERROR(
@@ -93,13 +97,11 @@ class ImportRun {
       has_all_names = has_all_names && (IsIdentityPart(part) || names.contains(part.name));
       co_return Status();
     };
-    const Status status = co_await VisitSourceParts(node_.runtime(), source_, options_.part_depth,
-                                                    Selection(), options_.checks_md5, check_part);
-    if (status.code() ==
-        StatusCode::kInvalidArgument) {  // The index of a share is on another disk.
-      co_return false;
-    }
-    DEED_CO_RETURN_IF_ERROR(status);
+    // The operator may omit the prefixes that have no rows.
+    const Selection required{.prefix = options_.selection.prefix.empty() ? "" : kEngineDataPrefix,
+                             .allows_empty = true};
+    DEED_CO_RETURN_IF_ERROR(co_await VisitSourceParts(node_.runtime(), source_, options_.part_depth,
+                                                      required, options_.checks_md5, check_part));
     co_return has_all_names;
   }
 

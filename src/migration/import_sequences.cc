@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "catalog/drop_history.h"
 #include "catalog/sequence_reservation.h"
+#include "copy/outcome_status.h"
 #include "migration/source_parts.h"
 
 namespace deed {
@@ -21,8 +22,8 @@ constexpr uint64_t kImportOffsetUnit = uint64_t{1} << 32;
 class ImportSequencePlanner {
  public:
   ImportSequencePlanner(const NodeClient& node, const ImportRecord& record,
-                        const ImportOptions& options)
-      : node_(node), record_(record), options_(options) {}
+                        const ImportScope& scope, const ImportOptions& options)
+      : node_(node), record_(record), scope_(scope), options_(options) {}
 
   Task<Result<ImportSequences>> Plan(Source& source) {
     DEED_CO_RETURN_IF_ERROR(co_await ReadExport(source));
@@ -34,6 +35,9 @@ class ImportSequencePlanner {
       DEED_CO_RETURN_IF_ERROR(co_await ReserveSequences(comparison.offset + max_sequence_));
       // A higher offset is new, or that of a share whose transaction has raised the index.
       DEED_CO_ASSIGN_OR_RETURN(comparison, co_await CompareParts());
+    }
+    if (comparison.is_new_offset && scope_.share.count > 1) {
+      DEED_CO_RETURN_IF_ERROR(co_await StoreOffset(comparison.offset));
     }
     co_return ImportSequences{comparison.offset, comparison.offset + max_sequence_};
   }
@@ -48,6 +52,7 @@ class ImportSequencePlanner {
   struct Comparison {
     uint64_t offset = 0;
     bool needs_reservation = false;  // A writer may still take the sequence of a pending part.
+    bool is_new_offset = false;
   };
 
   Task<Status> ReadExport(Source& source) {
@@ -59,15 +64,11 @@ class ImportSequencePlanner {
       }
       co_return Status();
     };
-    Status status;
-    for (const Share& share : {Share(), options_.selection.share}) {
-      const Selection selection{.share = share, .allows_empty = true};
-      status = co_await VisitSourceParts(node_.runtime(), source, options_.part_depth, selection,
-                                         options_.checks_md5, add_part);
-      // The indexes of the other shares may be on other disks.
-      if (status.code() != StatusCode::kInvalidArgument || !parts_.empty()) {
-        break;
-      }
+    const Status status =
+        co_await VisitSourceParts(node_.runtime(), source, options_.part_depth,
+                                  scope_.SelectKnownNames(), options_.checks_md5, add_part);
+    if (scope_.summary.lacks_indexes) {  // The other shares may have higher sequences.
+      max_sequence_ |= kImportOffsetUnit - 1;
     }
     // The import reports a damaged index when it gets there, after the parts before it.
     co_return IsTransient(status.code()) ? status : Status();
@@ -88,11 +89,17 @@ class ImportSequencePlanner {
     DEED_CO_RETURN_IF_ERROR(
         co_await node_.VisitParts(options_.namespace_name, {}, add_stored_part));
     ImportRecord::MarkerStates markers;
-    if (!stored_sequences.empty() && options_.removed_part_policy != RemovedPartPolicy::kImport) {
+    if (!stored_sequences.empty()) {
       DEED_CO_ASSIGN_OR_RETURN(markers, co_await record_.ListMarkerStates());
     }
 
     uint64_t offset = 0;
+    if (scope_.summary.lacks_indexes) {  // The run cannot recognize the parts of other shares.
+      offset = markers[record_.HashPartName(scope_.GetOffsetName())].sequence_offset;
+    }
+    if (options_.removed_part_policy == RemovedPartPolicy::kImport) {
+      markers.clear();
+    }
     std::vector<uint64_t> pending_sequences;
     for (const ExportedPart& part : parts_) {
       bool is_pending = part.has_prefix;
@@ -106,8 +113,7 @@ class ImportSequencePlanner {
         }
       } else if (const auto marker = markers.find(part.name_hash); marker != markers.end()) {
         // The merge that has replaced the part may have stated its sequence.
-        is_pending = is_pending && marker->second.is_retired &&
-                     options_.removed_part_policy == RemovedPartPolicy::kImportOnce;
+        is_pending = is_pending && marker->second.is_retired && scope_.imports_retired_names;
         offset = std::max(offset, marker->second.sequence_offset);
       }
       if (is_pending) {
@@ -124,23 +130,27 @@ class ImportSequencePlanner {
     }
     // Another share may reserve these sequences, and writers take further ones until the first put.
     max_used_sequence = std::max(max_used_sequence, offset + max_sequence_);
-    co_return Comparison{(max_used_sequence / kImportOffsetUnit + 2) * kImportOffsetUnit};
+    co_return Comparison{.offset = (max_used_sequence / kImportOffsetUnit + 2) * kImportOffsetUnit,
+                         .is_new_offset = true};
+  }
+
+  Task<Status> StoreOffset(uint64_t offset) const {
+    DEED_CO_ASSIGN_OR_RETURN(Put marker, record_.CreateMarker(scope_.GetOffsetName(), offset));
+    marker.overwrite = true;
+    co_return RequireCommit(co_await node_.Commit({std::move(marker)}));
   }
 
   Task<Status> ReserveSequences(uint64_t max_sequence) const {
     const SequenceReservation reservation =
         CreateSequenceReservation(options_.namespace_name, max_sequence);
     const auto fence = std::make_shared<const pb::DropFence>(reservation.fence);
-    DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await node_.RunWithRetries([&] {
-      return node_.TryCommit(reservation.mutations, std::nullopt, fence);
-    }));
-    co_return outcome.kind == OutcomeKind::kCommitted
-        ? Status()
-        : Status(StatusCode::kUnavailable, outcome.message);
+    co_return RequireCommit(co_await node_.RunWithRetries(
+        [&] { return node_.TryCommit(reservation.mutations, std::nullopt, fence); }));
   }
 
   const NodeClient& node_;
   const ImportRecord& record_;
+  const ImportScope& scope_;
   const ImportOptions& options_;
   std::vector<ExportedPart> parts_;
   uint64_t max_sequence_ = 0;  // Of `parts_`.
@@ -155,8 +165,9 @@ bool IsImportedSequence(uint64_t stored_sequence, uint64_t source_sequence) {
 
 Task<Result<ImportSequences>> PlanImportSequences(const NodeClient& node, Source& source,
                                                   const ImportRecord& record,
+                                                  const ImportScope& scope,
                                                   const ImportOptions& options) {
-  ImportSequencePlanner planner(node, record, options);
+  ImportSequencePlanner planner(node, record, scope, options);
   co_return co_await planner.Plan(source);
 }
 

@@ -5,6 +5,7 @@
 
 #include "migration/import.h"
 #include "migration/import_record.h"
+#include "migration/import_scope.h"
 
 namespace deed {
 
@@ -22,6 +23,7 @@ bool IsImportedSequence(uint64_t stored_sequence, uint64_t source_sequence);
 // reserves the sequences, unless no part is left to bind.
 Task<Result<ImportSequences>> PlanImportSequences(const NodeClient& node, Source& source,
                                                   const ImportRecord& record,
+                                                  const ImportScope& scope,
                                                   const ImportOptions& options);
 
 }  // namespace deed

@@ -5,6 +5,8 @@
 #include <memory>
 
 #include "base/errors.h"
+#include "catalog/drop_history.h"
+#include "copy/outcome_status.h"
 #include "copy/part_uploader.h"
 #include "copy/verifying_sink.h"
 #include "format/shards.pb.h"
@@ -38,13 +40,30 @@ Status MakeDeletedError() {
   return {StatusCode::kPreconditionFailed, "the namespace was deleted during the import"};
 }
 
+// A deletion drops all names too.
+bool HasDropOfAllNames(const ShardDrops& drops, const pb::DropFence& fence) {
+  for (uint32_t shard_number = 0; shard_number < drops.histories.size(); ++shard_number) {
+    const pb::DropHistory& history = drops.histories[shard_number];
+    for (int entry = 0; entry < history.indexes_size(); ++entry) {
+      if (history.indexes(entry) > GetFenceIndex(fence, shard_number) &&
+          GetNameSize(history.prefix_digests(entry)) == 0) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Task<Status> PartImporter::Start() {
   DEED_CO_ASSIGN_OR_RETURN(table_, co_await record_.ReadTable());
+  if (scope_.share.count > 1) {
+    DEED_CO_ASSIGN_OR_RETURN(scope_.summary, co_await SummarizeExport(node_.runtime(), source_));
+  }
   if (options_.restarts) {
     // It covers all shares and prefixes, since their runs may find the namespace no longer empty.
-    const Selection all_names{.allows_empty = true};
+    const Selection all_names = scope_.SelectKnownNames();
     const auto visit_source = [&](PartVisitor visit) {
       return VisitSourceParts(node_.runtime(), source_, options_.part_depth, all_names,
                               options_.checks_md5, std::move(visit));
@@ -55,6 +74,8 @@ Task<Status> PartImporter::Start() {
   DEED_CO_ASSIGN_OR_RETURN(const auto part,
                            co_await node_.FindFirstPart(options_.namespace_name, {}));
   was_namespace_empty_ = !part;
+  scope_.imports_retired_names = options_.removed_part_policy == RemovedPartPolicy::kImportOnce;
+  DEED_CO_RETURN_IF_ERROR(co_await ShareRestart());
   DEED_CO_ASSIGN_OR_RETURN(has_table_marker_, co_await record_.BelongsToTable());
   is_record_complete_ = has_table_marker_ || was_namespace_empty_ || options_.is_first_import;
   if (options_.is_first_import && !was_namespace_empty_) {
@@ -64,11 +85,35 @@ Task<Status> PartImporter::Start() {
   co_return Status();
 }
 
+Task<Status> PartImporter::ShareRestart() {
+  if (scope_.summary.id.empty()) {
+    co_return Status();
+  }
+  const std::string name = scope_.GetRestartName();
+  if (options_.restarts && was_namespace_empty_ && scope_.summary.lacks_indexes) {
+    DEED_CO_ASSIGN_OR_RETURN(Put marker, record_.CreateMarker(name, /*sequence_offset=*/0));
+    marker.ignore_existing = true;
+    scope_.imports_retired_names = true;
+    co_return RequireCommit(co_await node_.Commit({std::move(marker)}));
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const bool has_marker,
+                           co_await node_.RunWithRetries([&] { return record_.HasMarker(name); }));
+  scope_.imports_retired_names = scope_.imports_retired_names || has_marker;
+  co_return Status();
+}
+
 Task<Status> PartImporter::ReadTable() {
   const bool was_deleted = table_.is_deleted;
+  const std::shared_ptr<const pb::DropFence> fence = table_.fence;
   DEED_CO_ASSIGN_OR_RETURN(ImportRecord::TableState table, co_await record_.ReadTable());
   if (table.is_deleted && !was_deleted) {
     co_return MakeDeletedError();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops,
+                           co_await node_.ReadDrops(options_.namespace_name));
+  if (HasDropOfAllNames(drops, *fence)) {
+    co_return Status(StatusCode::kPreconditionFailed,
+                     "the namespace was dropped or deleted during the import");
   }
   if (!table.is_deleted) {
     table_ = std::move(table);
@@ -103,7 +148,7 @@ Task<Status> PartImporter::PlanProperties(std::optional<NamespaceProperties> pro
   is_export_ = true;
   source_properties_ = std::move(properties);
   DEED_CO_ASSIGN_OR_RETURN(sequences_,
-                           co_await PlanImportSequences(node_, source_, record_, options_));
+                           co_await PlanImportSequences(node_, source_, record_, scope_, options_));
   co_return Status();
 }
 
@@ -185,7 +230,7 @@ Task<Result<bool>> PartImporter::IsAbsentNameSkipped(const std::string& name,
         "--restart has discarded its marker, or --if-removed import to import the part in any "
         "case");
   }
-  if (!has_marker && (!is_retired || policy == RemovedPartPolicy::kImportOnce)) {
+  if (!has_marker && (!is_retired || scope_.imports_retired_names)) {
     co_return false;
   }
   if (was_namespace_empty_) {  // Skipping would report the success of an import after a drop.

@@ -39,6 +39,8 @@ class PartImporter {
   // Returns true if an absent name is skipped, and false if it is imported.
   Task<Result<bool>> IsAbsentNameSkipped(const std::string& name, bool has_marker) const;
   Task<Status> ReadTable();
+  // Tells the other shares of a restart, or learns of theirs.
+  Task<Status> ShareRestart();
   // Precedes the first marker of a part, so an import that binds none changes nothing.
   Task<Status> CommitTableMarker();
   // Fails if the parts must not be bound under the properties that were read last.
@@ -60,6 +62,7 @@ class PartImporter {
   const ImportOptions& options_;
   PartPipeline& pipeline_;
   ImportRecord record_{node_, options_.namespace_name};
+  ImportScope scope_{options_.selection.share};
   bool is_export_ = false;
   ImportSequences sequences_;
   std::optional<NamespaceProperties> source_properties_;

@@ -195,6 +195,7 @@ Result<SourceEntry> FindMetadataFile(const ExportListing& listing, std::string_v
 struct ExportSettings {
   std::string id;
   uint64_t share_count = 1;
+  bool has_prefix = false;
   std::optional<NamespaceProperties> properties = {};
 };
 
@@ -209,7 +210,8 @@ Result<ExportSettings> ParseExportSettings(const std::string& text) {
     return MakeError(StatusCode::kCorrupt, "{} has the share_count {}", kExportSettingsKey,
                      FormatCompactJson(share_count));
   }
-  ExportSettings result{GetString(*settings, kExportIdField), share_count.get<uint64_t>()};
+  ExportSettings result{GetString(*settings, kExportIdField), share_count.get<uint64_t>(),
+                        !GetString(*settings, "prefix").empty()};
   if (const auto properties = settings->find(kExportPropertiesField);
       properties != settings->end()) {
     FieldReader fields(*properties);
@@ -321,6 +323,20 @@ Task<Status> VisitExportedParts(Runtime& runtime, Source& source, const ExportLi
 }
 
 }  // namespace
+
+Task<Result<ExportSummary>> SummarizeExport(Runtime& runtime, Source& source) {
+  DEED_CO_ASSIGN_OR_RETURN(const ExportListing listing, co_await ListExport(source));
+  if (listing.empty()) {
+    co_return ExportSummary();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const ExportSettings settings,
+                           co_await ReadExportSettings(runtime, source, listing));
+  ExportSummary summary{.id = settings.id, .has_prefix = settings.has_prefix};
+  for (Share share{1, settings.share_count}; share.number <= share.count; ++share.number) {
+    summary.lacks_indexes = summary.lacks_indexes || !listing.contains(GetIndexKey(share));
+  }
+  co_return summary;
+}
 
 Task<Status> VisitSourceParts(Runtime& runtime, Source& source, size_t part_depth,
                               const Selection& selection, bool checks_md5, PartVisitor visit,

@@ -5,6 +5,7 @@
 #include <functional>
 #include <limits>
 #include <optional>
+#include <string>
 
 #include "copy/plain_part.h"
 #include "deed/properties.h"
@@ -21,6 +22,15 @@ using PartVisitor = std::function<Task<Status>(PlainPart part, Status error)>;
 
 // Is called before the first part, if the source is an export.
 using PropertyVisitor = std::function<Task<Status>(std::optional<NamespaceProperties>)>;
+
+struct ExportSummary {
+  std::string id;              // Empty for an export of version 0.3.
+  bool lacks_indexes = false;  // Some shares are on other disks, or are unfinished.
+  bool has_prefix = false;
+};
+
+// Returns the defaults if `source` is no export.
+Task<Result<ExportSummary>> SummarizeExport(Runtime& runtime, Source& source);
 
 // Visits the parts of `selection` until `visit` fails. Each directory at `part_depth` is a part,
 // and so is each file above that depth.

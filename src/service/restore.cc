@@ -18,6 +18,7 @@
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "runtime/offload.h"
+#include "service/identity_parts.h"
 #include "service/legacy_restore_records.h"
 #include "service/prefix_index.h"
 #include "service/restore_copier.h"
@@ -384,8 +385,22 @@ class Restorer {
     // The rows of a restarted name may have returned before, and so may be in a later drop too.
     record_.set_undoes_drop(successors_.undoes_drop() && !has_restarted_part);
     DEED_CO_RETURN_IF_ERROR(co_await CompareParts(core_, request_, pairs));
+    DEED_CO_RETURN_IF_ERROR(co_await CheckIdentityParts(parts));
     DEED_CO_RETURN_IF_ERROR(co_await PrepareCopies(std::move(previous_parts), parts));
     co_return parts;
+  }
+
+  // Without a prefix, the order of the names puts the data parts first.
+  Task<Status> CheckIdentityParts(std::span<const AbsentPart> parts) {
+    const auto identity = std::ranges::find_if(parts, [this](const AbsentPart& part) {
+      return IsIdentityPartName(part.info.name) && part.info.size == 0 &&
+             part.info.name != request_.prefix;
+    });
+    if (request_.prefix.empty() || identity == parts.end()) {
+      co_return Status();
+    }
+    co_return co_await RequireDataParts(runtime_, core_, request_, report_.revision,
+                                        identity->info.name);
   }
 
   // Version 0.4 kept no history of drops, so an absent name is not known to be merged.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/names.h"
+#include "service/identity_parts.h"
 #include "service/restore.h"
 
 namespace deed {
@@ -73,6 +74,36 @@ Task<Status> CheckTargetParts(NodeCore& core, const RestoreRequest& request, Par
       pairs.clear();
     }
   }
+}
+
+Task<Status> RequireDataParts(Runtime& runtime, NodeCore& core, const RestoreRequest& request,
+                              std::string revision, std::string identity_name) {
+  PartIterator source(runtime, core, request.namespace_name,
+                      {.prefix = kEngineDataPrefix, .revision = std::move(revision)},
+                      request.timeout);
+  PartIterator target(runtime, core, request.to_namespace, {.prefix = kEngineDataPrefix},
+                      request.timeout);
+  for (bool is_first = true; source.has_more_pages(); is_first = false) {
+    const Result<std::vector<PartInfo>> page = co_await source.TakePage();
+    // The view of the drop of a prefix does not show the other names, which that drop has left.
+    if (is_first &&
+        (page.code() == StatusCode::kExpired || page.code() == StatusCode::kInvalidArgument)) {
+      break;
+    }
+    DEED_CO_RETURN_IF_ERROR(page.status());
+    for (const PartInfo& part : *page) {
+      DEED_CO_ASSIGN_OR_RETURN(const PartInfo* existing, co_await target.SeekTo(part.name));
+      if (existing == nullptr || existing->name != part.name) {
+        co_return MakeError(StatusCode::kPreconditionFailed,
+                            "part {} makes the table readable, but namespace {} lacks part {}; "
+                            "restore the other prefixes first, or pass the whole name of the "
+                            "first part as the prefix to bind it in any case",
+                            QuoteText(identity_name), QuoteText(request.to_namespace),
+                            QuoteText(part.name));
+      }
+    }
+  }
+  co_return Status();
 }
 
 }  // namespace deed

@@ -28,4 +28,9 @@ Task<Status> CheckTargetParts(NodeCore& core, const RestoreRequest& request, Par
                               PartIterator target, std::string min_name,
                               std::vector<uint64_t>* other_sequences = nullptr);
 
+// Fails if the target lacks a data part of the state with `revision`, which must precede the
+// identity part `identity_name`.
+Task<Status> RequireDataParts(Runtime& runtime, NodeCore& core, const RestoreRequest& request,
+                              std::string revision, std::string identity_name);
+
 }  // namespace deed

@@ -1,6 +1,7 @@
 """A restore, a backup and the import of an export keep the sequences of their source."""
 
 import pytest
+from harness import write_directory
 from migration import publish_parts, run_json
 
 
@@ -110,16 +111,57 @@ def test_import_reserves_its_sequences_before_its_first_part(cluster, namespace,
     assert list_sequences(cluster, target)["own"] > max(expected.values())
 
 
+def export_to_separate_disks(cluster, namespace, tmp_path):
+    """Returns the arguments that import each of two shares."""
+    view_id = run_json(cluster, "view", "open", namespace)["view_id"]
+    shares = [(tmp_path / f"disk{number}", "--share", f"{number}/2") for number in (1, 2)]
+    for share in shares:
+        cluster.run_deed("export", namespace, *share, "--view", view_id)
+    return shares
+
+
+@pytest.mark.parametrize("has_own_parts", [False, True])
+def test_shares_on_separate_disks_add_one_offset(cluster, namespace, tmp_path, has_own_parts):
+    target = namespace + ".copy"
+    source = {f"p{index}": index for index in range(1, 17)}
+    publish_with_sequences(cluster, namespace, source)
+    if has_own_parts:
+        publish_with_sequences(cluster, target, {f"own{index}": index for index in range(1, 17)})
+    for number, share in enumerate(export_to_separate_disks(cluster, namespace, tmp_path)):
+        cluster.run_deed("import", target, *share, "--first-import")
+        publish_parts(cluster.nodes[0], target, {f"later{number}": {}})
+    sequences = list_sequences(cluster, target)
+    (offset,) = {sequences[name] - sequence for name, sequence in source.items()}
+    assert (offset > 0) == has_own_parts
+    assert sequences["later0"] > sequences["p16"]
+
+
+def test_shares_on_separate_disks_restart(cluster, namespace, tmp_path):
+    target = namespace + ".copy"
+    source = {f"p{index}": index for index in range(1, 17)}
+    publish_with_sequences(cluster, namespace, source)
+    shares = export_to_separate_disks(cluster, namespace, tmp_path)
+    for _ in range(3):
+        cluster.run_deed("drop", target)
+        for share in shares:
+            cluster.run_deed("import", target, *share, "--restart")
+        assert list_sequences(cluster, target) == source
+    cluster.run_deed("rm", target, "p1")
+    for share in shares:
+        cluster.run_deed("import", target, *share, "--restart", "--if-removed", "skip")
+    assert "p1" not in list_sequences(cluster, target)
+    cluster.run_deed("drop", target)
+    cluster.run_deed("import", target, write_directory(tmp_path / "q", {"q/f": b"1"}), "--restart")
+    assert b"import-once" in cluster.run_deed("import", target, *shares[0], exit_code=1).stderr
+
+
 def test_shares_on_separate_disks_repeat_no_sequence(cluster, namespace, tmp_path):
     target = namespace + ".copy"
     source = {f"p{index}": 1000 * index for index in range(1, 17)}
     publish_with_sequences(cluster, namespace, source)
     publish_with_sequences(cluster, target, {"own": 8000})
-    view_id = run_json(cluster, "view", "open", namespace)["view_id"]
-    for number in (1, 2):
-        export, share = tmp_path / f"disk{number}", ("--share", f"{number}/2")
-        cluster.run_deed("export", namespace, export, "--view", view_id, *share)
-        cluster.run_deed("import", target, export, "--first-import", *share)
+    for share in export_to_separate_disks(cluster, namespace, tmp_path):
+        cluster.run_deed("import", target, *share, "--first-import")
     assert len(set(list_sequences(cluster, target).values())) == len(source) + 1
 
 

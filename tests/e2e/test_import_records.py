@@ -224,6 +224,22 @@ def test_running_import_notices_the_undo_of_a_drop(start_cluster, tmp_path):
     assert len(node.list_names("t")) < 200
 
 
+@pytest.mark.parametrize("change", ["drop", "recreation"])
+def test_running_import_notices_that_its_table_is_emptied(start_cluster, tmp_path, change):
+    cluster = start_cluster(1, "--in-memory", "--latency", "s3")
+    node = cluster.nodes[0]
+    source = create_source(tmp_path / "source", *(f"p{index:03}" for index in range(200)))
+    recreation = [{"type": "delete_namespace"}, {"type": "set_properties"}]
+    mutations = [{"type": "drop"}] if change == "drop" else recreation
+    with ThreadPoolExecutor(1) as executor:
+        arguments = ("import", "t", source, "--concurrency", 8)
+        result = executor.submit(cluster.run_deed, *arguments, exit_code=1)
+        wait_until(lambda: node.list_names("t"), "the first part")
+        node.commit(*(mutation | {"namespace": "t"} for mutation in mutations)).expect(200)
+        assert b"during the import" in result.result(TIMEOUT_S).stderr
+    assert node.list_names("t") == []
+
+
 def export_table_with_identity(cluster, namespace, directory):
     node = cluster.nodes[0]
     publish_parts(node, namespace, {f"data/{index}": {"f": b"1"} for index in range(20)})
@@ -238,10 +254,41 @@ def test_identity_part_follows_all_others(cluster, namespace, tmp_path):
     arguments = export_table_with_identity(cluster, namespace, tmp_path / "export")
     path = tmp_path / "export/data/7/f"
     path.write_bytes(b"2")
-    assert b"--prefix table/" in cluster.run_deed(*arguments, exit_code=1).stderr
+    assert b'--prefix "table/1"' in cluster.run_deed(*arguments, exit_code=1).stderr
     assert "table/1" not in cluster.nodes[0].list_names(f"{namespace}.copy")
     path.write_bytes(b"1")
     assert run_json(cluster, *arguments)["copied_parts"] == 2
+
+
+@pytest.mark.parametrize("command", ["import", "restore"])
+def test_identity_part_follows_all_prefixes(cluster, namespace, tmp_path, command):
+    node = cluster.nodes[0]
+    export_table_with_identity(cluster, namespace, tmp_path / "export")
+    revision = run_json(cluster, "view", "open", namespace)["revision"]
+
+    def copy_prefix(target, prefix, **options):
+        arguments = {
+            "import": (target, tmp_path / "export"),
+            "restore": (namespace, "--revision", revision, "--to", target),
+        }
+        return cluster.run_deed(command, *arguments[command], "--prefix", prefix, **options)
+
+    target = f"{namespace}.copy"
+    for prefix in ("data/1", "data/"):
+        assert b"makes the table readable" in copy_prefix(target, "table/", exit_code=1).stderr
+        copy_prefix(target, prefix)
+    copy_prefix(target, "table/")
+    assert node.list_names(target) == node.list_names(namespace)
+    copy_prefix(f"{namespace}.partial", "table/1")
+    assert node.list_names(f"{namespace}.partial") == ["table/1"]
+
+
+def test_identity_part_of_an_exported_prefix_needs_its_name(cluster, namespace, tmp_path):
+    export_table_with_identity(cluster, namespace, tmp_path / "export")
+    run_json(cluster, "export", namespace, tmp_path / "identity", "--prefix", "table/")
+    arguments = ("import", f"{namespace}.copy", tmp_path / "identity")
+    cluster.run_deed(*arguments, exit_code=1)
+    assert run_json(cluster, *arguments, "--prefix", "table/1")["copied_parts"] == 1
 
 
 def test_identity_part_follows_all_shares(cluster, namespace, tmp_path):

@@ -1,0 +1,16 @@
+# The import of shares on separate disks repeated sequences
+
+**Found by** the model-run tester `operator_commands`.
+
+**How it showed.** Two shares, each with only its own index, were imported into a table with other parts. Both exited with 0, and sequences occurred twice.
+
+**Cause.** The comparison needed all indexes, and ignored the error for a missing one.
+
+**Fix (S151).** Such a share compares its own parts. It reserves the sequences up to the next multiple of 2^32, since it cannot read the greatest one of the export.
+A share that chooses an offset stores it in an import marker of the export, from which the others read it.
+
+**Rejected.** An offset whenever the target has a part in the range of the export: the exports of two prefixes of one table would then get different offsets.
+
+**What remains.** If only a later share has a colliding part, only it and the following ones get the offset. The sequences are then unique, but not in the order of the source.
+
+**Test.** `test_shares_on_separate_disks_add_one_offset`.
