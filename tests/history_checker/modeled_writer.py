@@ -1,5 +1,6 @@
 """Random transactions of a single writer, whose model predicts every outcome."""
 
+import itertools
 import random
 
 from api_client import (
@@ -17,6 +18,16 @@ def count_pieces(part):
     return sum(
         len(pieces) for path, pieces in part.files.items() if not path.startswith(COLUMN_PREFIX)
     )
+
+
+def align_nested_drops(mutations):
+    """A drop cannot differ in `permanent` from a drop of a wider prefix in its transaction."""
+    drops = [mutation for mutation in mutations if mutation["type"] == "drop"]
+    drops.sort(key=lambda drop: (drop.get("prefix") or "", not drop.get("permanent")))
+    for outer, inner in itertools.combinations(drops, 2):
+        is_nested = (inner.get("prefix") or "").startswith(outer.get("prefix") or "")
+        if is_nested and inner["namespace"] == outer["namespace"]:
+            inner["permanent"] = outer.get("permanent", False)
 
 
 class ModeledWriter:
@@ -160,6 +171,7 @@ class ModeledWriter:
         self.timeline = self.timeline[-300:] + [(record["start"], record["end"], new_state)]
 
     async def commit_checked(self, mutations):
+        align_nested_drops(mutations)
         new_state, bound, refusal = apply_mutations(self.state, mutations)
         old_state = self.state
         record = await commit_mutations(self.recorder, mutations, self.node)
