@@ -6,7 +6,7 @@
 
 **Cause.** The manifest of an open upload may exceed the limit of staged uploads when it is finished. Only the registration of a new upload displaced idle ones, and a request needs the memory for its body before that.
 
-**Fix.** While the staged uploads exceed their limit, the node releases the finished open uploads that have caused this, once they have been idle for 30 s.
+**Fix.** While the staged uploads exceed their limit, the node releases the finished open uploads of [the token with the most bytes](excess_of_other_token_releases_small_upload.md), once they have been idle for 30 s.
 
 **Cost.** A client that finishes such an upload must commit it within 30 s if the node is above its limit.
 

@@ -213,16 +213,25 @@ void UploadRegistry::EraseEntry(std::list<Entry>::iterator entry) {
 
 // Only an open upload whose manifest has raised its count at the finish can exceed the limit. Add
 // alone would not end that, since a request needs the memory for its body before it calls Add.
+// As in Add, no owner loses an upload to one with a greater share.
 void UploadRegistry::ReleaseExcessUploads() {
   const TimePoint now = runtime_.GetTime();
-  for (auto next = entries_.begin(); counted_bytes_ > limits_.max_bytes && next != entries_.end() &&
-                                     now - next->use_time >= limits_.displacement_idle_time;) {
-    const auto entry = next++;
-    if (!entry->file_list_digest.empty() && entry->counted_bytes > kNonBlockingPartBytes &&
-        entry->upload.use_count() <= 1) {
-      runtime_.Count<"api.displaced_uploads">();
-      EraseEntry(entry);
+  while (counted_bytes_ > limits_.max_bytes) {
+    const auto owner = std::ranges::max_element(
+        usage_by_owner_, {}, [](const auto& usage) { return usage.second.counted_bytes; });
+    const auto get_releasable_bytes = [&](const Entry& entry) -> uint64_t {
+      const bool is_idle =
+          now - entry.use_time >= limits_.displacement_idle_time && entry.upload.use_count() <= 1;
+      return entry.owner == owner && is_idle && !entry.file_list_digest.empty()
+                 ? entry.counted_bytes
+                 : 0;
+    };
+    const auto entry = std::ranges::max_element(entries_, {}, get_releasable_bytes);
+    if (get_releasable_bytes(*entry) <= kNonBlockingPartBytes) {
+      return;
     }
+    runtime_.Count<"api.displaced_uploads">();
+    EraseEntry(entry);
   }
 }
 

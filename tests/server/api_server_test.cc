@@ -8,6 +8,7 @@
 #include "net/blocking_http_call.h"
 #include "server/error_encoding.h"
 #include "server/json_encoding.h"
+#include "server/open_upload.h"
 #include "server/tar/tar_writer.h"
 #include "service/node_service.h"
 #include "tests/library/node_fixture.h"
@@ -328,6 +329,32 @@ TEST(UploadRegistryTest, DisplacesNoUploadOfAnOwnerWithASmallerShare) {
     }
     EXPECT_TRUE(registry.Remove("first"));
   });
+}
+
+TEST_F(ApiServerTest, ExcessOfAnotherOwnerReleasesNoFinishedUpload) {
+  StartServer();
+  const ServerHost host = GetServerHost(*node_);
+  const Status status = host.loop.RunBlocking([&]() -> Task<Status> {
+    DiskOffloader disk_threads;  // No upload gets a file.
+    UploadRegistry registry(host.loop,
+                            {.max_bytes = 3 * kNonBlockingPartBytes, .displacement_idle_time = 0ms},
+                            nullptr, host.service.account()->budget);
+    for (const auto& [owner, manifest_bytes] :
+         {std::pair("quiet", size_t{1}), std::pair("busy", 2 * kNonBlockingPartBytes)}) {
+      const auto upload = std::make_shared<OpenUpload>(
+          host.loop, disk_threads, host.service.CreatePartWriter(host.service.account()));
+      DEED_CO_RETURN_IF_ERROR(registry.AddOpenUpload(owner, upload, owner));
+      registry.FinishOpenUpload(owner, nullptr, kNonBlockingPartBytes, manifest_bytes, "digest");
+    }
+    for (const TimePoint deadline = host.loop.GetTime() + 1min;
+         registry.GetCount() == 2 && host.loop.GetTime() < deadline;) {
+      co_await Sleep(host.loop, 10ms);
+    }
+    EXPECT_FALSE(registry.Remove("busy"));
+    EXPECT_TRUE(registry.Remove("quiet"));
+    co_return Status();
+  });
+  EXPECT_EQ(status.message(), "");
 }
 
 TEST(UploadRegistryTest, ReleasesAnIdleUploadWithoutAnyFurtherCall) {
