@@ -8,13 +8,23 @@
 
 **Fix of the restore (S83).** Those changes have both times in their records. So a later change whose clocks agree refutes them, and only the times before it stay ambiguous. The view of a drop is not selected for a time at which the timeline shows a later position.
 
+**Fix of the gateway (S83).** The timeline of a shard keeps the ranges of timestamps that a later change has not reached. A date condition that is later than the object's `Last-Modified` reads those of the bucket.
+If the date is in such a range, and the object was committed after its start, the object counts as modified. That holds also after a delete, and after the date has passed.
+
+**Cost.** Such a request queries each shard of the bucket. A client that sends the `Last-Modified` that it got needs no query. A date from its own clock that falls into a range gets 200 or 412 although the object may be unchanged.
+
+**Limits.** A shard keeps its eight largest errors. A bucket that is renamed before the overwrite leaves its ranges behind.
+
 **What remains.** A part that is committed during the error keeps its future `commit_time_ms`, so its successor has an earlier `Last-Modified`. A single node observes exactly the same when its machine is paused with its clocks, and the right time is then the other one.
 So each choice is wrong in one of the two cases. The earlier fix stays, because a paused machine is the more ordinary fault, and backdated all later commits.
 
 | Option | Verdict, by reasoning |
 |---|---|
 | A successor is never older than the version that it replaces | Rejected. Equal times still give 304, and one more second for each overwrite lets a busy object drift away for good. |
+| Serve no `Last-Modified` after the gateway's own clock | Rejected. A gateway with a slow clock would give each recent object a new date every second. |
+| Ignore a condition whose date is in the future | Rejected. The wrong 304 would return once that date has passed. |
 | Wait longer than 2 s | Rejected. It only moves the error to the paused machine. |
 | The clocks of peers decide | Not tried. It would not help a single node. |
 
-**Tests.** `TtlTest.TimesAfterAnErrorOfTheStoreClockSelectTheirStates`. The script is an expected failure.
+**Tests.** `TtlTest.TimesAfterAnErrorOfTheStoreClockSelectTheirStates`. The script and `TimelineMoveTest.KeepsPostdatedTimesAfterTheirPositionsAndBesideSmallerErrors` cover the conditions.
+`store_clock_step_postdates_last_modified` shows the future commit time, and is an expected failure.

@@ -23,6 +23,7 @@ pb::Reply AnswerViewQuery(const NamespaceState& state, const pb::ViewQuery& quer
     *fields.mutable_drop_history() = state.timeline().message().drops();
     fields.set_native_change_time_ms(state.timeline().message().native_change_time_ms());
     fields.set_native_change_index(state.timeline().message().native_change_index());
+    *fields.mutable_postdated_ranges() = state.timeline().message().postdated_ranges();
     *fields.mutable_restore_history() = ReadRestoreHistory(state);
   } else if (query.has_time_ms()) {
     index = state.timeline().FindIndex(query.time_ms());

@@ -303,6 +303,16 @@ Task<Result<bool>> NodeService::MayHaveNativeChange(std::string namespace_name,
   co_return false;
 }
 
+Task<Result<bool>> NodeService::MayFollowPostdatedPart(std::string namespace_name,
+                                                       uint64_t commit_time_ms, uint64_t date_ms,
+                                                       TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops,
+                           co_await core_.ReadDrops(std::move(namespace_name), deadline));
+  co_return std::ranges::any_of(drops.postdated_ranges, [&](const auto& range) {
+    return MayFollowPostdatedTime(range, commit_time_ms, date_ms);
+  });
+}
+
 Task<Result<VersionedProperties>> NodeService::GetProperties(std::string namespace_name,
                                                              TimePoint deadline) {
   return core_.GetProperties(std::move(namespace_name), deadline);

@@ -55,6 +55,10 @@ with Deployment() as deployment:
     status, content = send_object_request("GET", headers={"if-unmodified-since": last_modified})
     if status != 412:
         findings.append(f"If-Unmodified-Since got {status} and {content}")
+    later_date = email.utils.formatdate(time.time() + 60, usegmt=True)
+    for name, expected_status in (("if-modified-since", 304), ("if-unmodified-since", 200)):
+        if (status := send_object_request("GET", headers={name: later_date})[0]) != expected_status:
+            findings.append(f"{name} got {status} for a date that no version had")
 
     time.sleep(3)
     time_text = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")

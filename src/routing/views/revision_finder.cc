@@ -121,6 +121,8 @@ Task<Result<ShardDrops>> RevisionFinder::ReadDrops(std::string namespace_name, T
     drops.fence.add_indexes(reply.position().index());
     drops.histories.push_back(reply.drop_history());
     drops.native_changes.push_back({reply.native_change_time_ms(), reply.native_change_index()});
+    drops.postdated_ranges.insert(drops.postdated_ranges.end(), reply.postdated_ranges().begin(),
+                                  reply.postdated_ranges().end());
     drops.restores.push_back(reply.restore_history());
   }
   co_return drops;
