@@ -42,7 +42,7 @@ Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot,
           RemovePart(part.name(), part.version(), Shadow::Describe(part), unbound_names));
     }
   }
-  ExtendHistory(removals, change, slot);
+  ExtendHistory(removals, !change.added().empty(), change, slot);
   for (const pb::Part& part : change.added()) {
     DEED_RETURN_IF_ERROR(BindPart(SerializePart(part)));
   }
@@ -58,7 +58,7 @@ Status NamespaceState::Apply(const Change& change, const pb::Slot& slot) {
           RemovePart(part->name(), part->version(), Shadow::Describe(*part), nullptr));
     }
   }
-  ExtendHistory(removals, change.header, slot);
+  ExtendHistory(removals, !change.added.empty(), change.header, slot);
   for (const PartPointer& part : change.added) {
     DEED_RETURN_IF_ERROR(BindPart(part));
   }
@@ -230,7 +230,7 @@ bool NamespaceState::HasViews() const {
   return entry != parts().end() && entry->second->name().starts_with(kViewPrefix);
 }
 
-void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
+void NamespaceState::ExtendHistory(Removals& removals, bool binds_parts, const pb::Change& header,
                                    const pb::Slot& slot) {
   if (header.has_drop_list()) {
     parts_.SetDropList(header.drop_list(), last_index_);
@@ -265,7 +265,9 @@ void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
     timeline_.RecordDispute(last_index_, header.time_ms(), header.own_time_ms());
   }
   if (IsVisibleChange(header)) {
-    change_index_.AddChange(header.last_index(), header.time_ms(), slot.log_id(), slot.sequence());
+    change_index_.AddChange(
+        header.last_index(), header.time_ms(), slot.log_id(), slot.sequence(),
+        !binds_parts && removals.version_indexes.empty() && IsEmptyWithoutParts(header));
   }
   if (!removals.version_indexes.empty() && !header.is_relocation()) {
     removals.position = header.last_index();

@@ -140,7 +140,8 @@ class NamespaceState {
   void SetHorizon(const pb::Horizon& horizon);
   Status RemovePart(std::string_view name, const pb::Version& version, const Shadow& shadow,
                     std::vector<std::string>* unbound_names);
-  void ExtendHistory(Removals& removals, const pb::Change& header, const pb::Slot& slot);
+  void ExtendHistory(Removals& removals, bool binds_parts, const pb::Change& header,
+                     const pb::Slot& slot);
   Status ApplyHeader(const pb::Change& header, const pb::Slot& slot);
 
   PartTable parts_;

@@ -88,8 +88,32 @@ Task<Result<pb::HistoryReply>> HistoryReader::QueryHistory(const ShardId& shard,
   co_return std::move(*reply.mutable_history());
 }
 
+// S60: a subscriber needs no segment of an empty change.
 Task<Result<EventList>> HistoryReader::ReadEvents(ShardId shard, pb::ShardPosition after,
                                                   pb::HistoryReply& history, TimePoint deadline) {
+  Result<EventList> events = co_await ReadStoredEvents(shard, after, history, deadline);
+  if (events.code() != StatusCode::kExpired) {
+    co_return events;
+  }
+  pb::HistoryRequest request;
+  *request.mutable_after() = std::move(after);
+  request.set_finds_empty_changes(true);
+  DEED_CO_ASSIGN_OR_RETURN(pb::HistoryReply later,
+                           co_await QueryHistory(shard, std::move(request), deadline));
+  if (!later.has_found_position()) {
+    co_return events;
+  }
+  runtime_.Count<"feed.skips_of_empty_changes">();
+  history = std::move(later);
+  history.set_end_index(history.found_position().index());
+  pb::FeedEvent event;
+  *event.mutable_position() = history.found_position();
+  co_return EventList{std::make_shared<const pb::FeedEvent>(std::move(event))};
+}
+
+Task<Result<EventList>> HistoryReader::ReadStoredEvents(ShardId shard, pb::ShardPosition after,
+                                                        pb::HistoryReply& history,
+                                                        TimePoint deadline) {
   if (!history.expiry_reason().empty()) {
     co_return MakeFeedExpiredError(shard, history.expiry_reason());
   }

@@ -45,6 +45,9 @@ class HistoryReader {
                                          std::vector<pb::FeedEvent> events, TimePoint deadline);
 
  private:
+  // ReadEvents without the skip of empty changes.
+  Task<Result<EventList>> ReadStoredEvents(ShardId shard, pb::ShardPosition after,
+                                           pb::HistoryReply& history, TimePoint deadline);
   Task<Result<pb::HistoryReply>> QueryHistory(const ShardId& shard, pb::HistoryRequest history,
                                               TimePoint deadline);
   // Returns the events of the slots of `history` after the version index `index`; see ReadEvents.

@@ -161,6 +161,70 @@ TEST_F(FeedTest, RevisionExpiresOnlyIfItsNextChangeIsOlderThanTheRetentionPeriod
   EXPECT_EQ(page->changes[0].added.at(0).name, "third");
 }
 
+// The parameter is the delay of the last publish. After a short one, the change index still lists
+// the deleted segments of the properties.
+struct FeedAfterPropertiesTest : FeedTest, testing::WithParamInterface<Duration> {
+  FeedAfterPropertiesTest() {
+    cluster.default_config().options.collector = {.interval = 1s, .retention = 30s};
+    StartNodes(2);
+  }
+
+  void SetSchema(const std::string& schema) {
+    EXPECT_THAT(Commit(*nodes[0], {{SetProperties{.namespace_name = "t",
+                                                  .properties = {{{"schema", schema}}},
+                                                  .overwrite = true}}}),
+                IsCommitted());
+  }
+
+  // Other tables fill the log, so that its old segments are deleted.
+  void PublishLastPart() {
+    const BackgroundLoad load(*nodes[0], "other");
+    cluster.scheduler().RunFor(GetParam());
+    EXPECT_THAT(Publish(*nodes[0], "t", "last"), IsCommitted());
+    cluster.scheduler().RunFor(25s);
+  }
+
+  Result<ChangePage> ReadChanges(const std::string& revision) {
+    return nodes[1]->Run(nodes[1]->core().ReadChanges({"t", revision}));
+  }
+};
+
+TEST_P(FeedAfterPropertiesTest, OldChangesOfThePropertiesDoNotExpireARevision) {
+  std::vector<std::string> revisions;
+  for (const char* schema : {"1", "2"}) {
+    revisions.push_back(ListPage(*nodes[1])->revision);
+    SetSchema(schema);
+  }
+  PublishLastPart();
+  for (const bool is_after_takeover : {false, true}) {
+    if (is_after_takeover) {
+      cluster.CloseNode(*nodes[0]);
+    }
+    for (const std::string& revision : revisions) {
+      const Result<ChangePage> page = ReadChanges(revision);
+      ASSERT_TRUE(page.ok()) << page.status().message();
+      ASSERT_EQ(page->changes.size(), 1);
+      EXPECT_EQ(page->changes[0].added.at(0).name, "last");
+    }
+  }
+  EXPECT_GT(GetCounter("feed.skips_of_empty_changes"), 0);
+}
+
+TEST_P(FeedAfterPropertiesTest, NoChangeOfAPartBetweenThemIsSkipped) {
+  std::vector<std::string> revisions = {ListPage(*nodes[1])->revision};
+  SetSchema("1");
+  revisions.push_back(ListPage(*nodes[1])->revision);
+  EXPECT_THAT(Publish(*nodes[0], "t", "second"), IsCommitted());
+  SetSchema("2");
+  PublishLastPart();
+  for (const std::string& revision : revisions) {
+    EXPECT_EQ(ReadChanges(revision).code(), StatusCode::kExpired);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, FeedAfterPropertiesTest,
+                         testing::Values(Duration(28s), Duration(70s)));
+
 // All servers crash this many milliseconds after a transaction across shards has appended its
 // decision, so that none or some of its shards have applied it.
 struct FeedAfterCrashTest : FeedTest, testing::WithParamInterface<int> {
