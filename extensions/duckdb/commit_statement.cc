@@ -4,6 +4,9 @@
 
 #include "duckdb/execution/operator/helper/physical_transaction.hpp"
 #include "duckdb/execution/physical_plan_generator.hpp"
+#include "duckdb/main/client_context_state.hpp"
+#include "duckdb/main/prepared_statement_data.hpp"
+#include "duckdb/optimizer/optimizer.hpp"
 #include "duckdb/parser/parser.hpp"
 #include "duckdb/parser/statement/transaction_statement.hpp"
 #include "duckdb/planner/operator/logical_extension_operator.hpp"
@@ -45,7 +48,51 @@ class LogicalCommit : public LogicalExtensionOperator {
   void ResolveTypes() override { types = {LogicalType::BOOLEAN}; }
 };
 
+class CommitPlanEditor : public ClientContextState {
+ public:
+  explicit CommitPlanEditor(ClientContext& context) : context_(context) {}
+
+  // Only then does DuckDB call OnFinalizePrepare, which costs a copy of each statement.
+  bool CanRequestRebind() override {
+    return !context_.transaction.IsAutoCommit() &&
+           (!ClientConfig::GetConfig(context_).enable_optimizer ||
+            Optimizer::OptimizerDisabled(context_, OptimizerType::EXTENSION));
+  }
+
+  RebindQueryInfo OnFinalizePrepare(ClientContext& /*context*/, PreparedStatementData& statement,
+                                    PreparedStatementMode /*mode*/) override {
+    ReplaceRoot(statement);
+    return RebindQueryInfo::DO_NOT_REBIND;
+  }
+
+  RebindQueryInfo OnExecutePrepared(ClientContext& /*context*/, PreparedStatementCallbackInfo& info,
+                                    RebindQueryInfo /*current_rebind*/) override {
+    ReplaceRoot(info.prepared_statement);
+    return RebindQueryInfo::DO_NOT_REBIND;
+  }
+
+ private:
+  static void ReplaceRoot(PreparedStatementData& statement) {
+    if (statement.statement_type != StatementType::TRANSACTION_STATEMENT ||
+        !statement.physical_plan) {
+      return;
+    }
+    PhysicalPlan& plan = *statement.physical_plan;
+    if (plan.Root().Cast<PhysicalTransaction>().info->type == TransactionType::COMMIT &&
+        dynamic_cast<CommitOperator*>(&plan.Root()) == nullptr) {
+      plan.SetRoot(
+          plan.Make<CommitOperator>(make_uniq<TransactionInfo>(TransactionType::COMMIT), 1));
+    }
+  }
+
+  ClientContext& context_;
+};
+
 }  // namespace
+
+void ReplaceCommitWithoutOptimizer(ClientContext& context) {
+  context.registered_state->GetOrCreate<CommitPlanEditor>("deed_commit", context);
+}
 
 void ReplaceCommitOperator(OptimizerExtensionInput& /*input*/, unique_ptr<LogicalOperator>& plan) {
   if (plan->type == LogicalOperatorType::LOGICAL_TRANSACTION &&

@@ -12,6 +12,9 @@ namespace duckdb::deedstore {
 // replaces it.
 void ReplaceCommitOperator(OptimizerExtensionInput& input, unique_ptr<LogicalOperator>& plan);
 
+// Replaces that operator in the later plans of the connection while the rule is disabled.
+void ReplaceCommitWithoutOptimizer(ClientContext& context);
+
 optional_ptr<AttachedDatabase> FindUsedPool(MetaTransaction& transaction);
 
 // Returns true if the running statement, which must exist, is a transaction statement of `type`.

@@ -72,8 +72,9 @@ DataParts SelectDataParts(std::vector<deed::PartInfo> listing) {
   for (deed::PartInfo& info : listing) {
     if (info.name.starts_with(kDataPartPrefix)) {
       DataPart part{.info = std::move(info)};
-      part.has_unknown_table = table_count > 1 && part.info.attributes &&
-                               !part.info.attributes->contains(kTableIdAttribute);
+      part.lacks_table_id =
+          part.info.attributes && !part.info.attributes->contains(kTableIdAttribute);
+      part.has_unknown_table = part.lacks_table_id && table_count > 1;
       parts.push_back(std::make_shared<const DataPart>(std::move(part)));
     }
   }

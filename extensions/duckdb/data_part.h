@@ -38,7 +38,8 @@ struct DataPart {
   deed::PartInfo info;
   deed::Upload upload = {};                    // Set if the part is uncommitted.
   std::shared_ptr<LocalCopy> local_copy = {};  // Set if a later statement may read that upload.
-  // Version 0.5 wrote the part without a table id, and the namespace has parts of several tables.
+  bool lacks_table_id = false;                 // Version 0.5 wrote the part.
+  // It lacks that id, and the namespace has the identity parts of several tables.
   bool has_unknown_table = false;
 };
 

@@ -95,30 +95,32 @@ void CheckIdentity(const std::vector<deed::PartInfo>& listing, const TableDefini
     }
   }
   for (const deed::PartInfo& part : listing) {
-    // The parts of version 0.5 lack this attribute.
+    // The parts of version 0.5 lack this attribute, and belong to no table of a later version.
     const std::string table_id = GetAttribute(part, kTableIdAttribute);
-    if (!table_id.empty() && !identity_names.contains(kIdentityPartPrefix + table_id)) {
+    if (table_id.empty() ? definition.created_column_count && part.name.starts_with(kDataPartPrefix)
+                         : !identity_names.contains(kIdentityPartPrefix + table_id)) {
       ThrowForeignPart(part, definition);
     }
   }
 }
 
-void CheckFileColumns(const deed::PartInfo& part, const child_list_t<LogicalType>& file_columns,
+void CheckFileColumns(const DataPart& part, const child_list_t<LogicalType>& file_columns,
                       const TableDefinition& definition) {
   if (file_columns.size() > definition.columns.size()) {
-    ThrowForeignPart(part, definition);
+    ThrowForeignPart(part.info, definition);
   }
   for (size_t index = 0; index < definition.columns.size(); ++index) {
     const Column& column = definition.columns[index];
-    const bool is_valid =
-        index < file_columns.size()
-            ? file_columns[index].first == column.stored_name &&
-                  NormalizeFileType(file_columns[index].second) ==
-                      NormalizeFileType(GetStoredType(column.type))
-            : column.is_nullable && (!column.default_sql || *column.default_sql == "NULL" ||
-                                     !column.initial_value.IsNull());
+    // A default may evaluate to NULL, so it alone does not make a part of the only table foreign.
+    const bool has_initial_value = !part.has_unknown_table || !column.default_sql ||
+                                   *column.default_sql == "NULL" || !column.initial_value.IsNull();
+    const bool is_valid = index < file_columns.size()
+                              ? file_columns[index].first == column.stored_name &&
+                                    NormalizeFileType(file_columns[index].second) ==
+                                        NormalizeFileType(GetStoredType(column.type))
+                              : column.is_nullable && has_initial_value;
     if (!is_valid) {
-      ThrowForeignPart(part, definition);
+      ThrowForeignPart(part.info, definition);
     }
   }
 }

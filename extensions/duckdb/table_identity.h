@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "extensions/duckdb/data_part.h"
 #include "extensions/duckdb/pool.h"
 
 namespace duckdb::deedstore {
@@ -19,12 +20,12 @@ deed::Put CreateIdentityPut(const std::string& namespace_name, const TableDefini
 
 // Throws IOException if the listing, which has attributes, lacks the table's identity part, or has
 // parts of another table with other columns. Version 0.5 stored no digest, so a mix of its tables
-// passes, and a scan calls CheckFileColumns for each part that has an unknown table.
+// passes, and a scan calls CheckFileColumns for each part that lacks a table id.
 void CheckIdentity(const std::vector<deed::PartInfo>& listing, const TableDefinition& definition);
 
 // Throws IOException unless `file_columns`, which are those of the part's Parquet file, are the
 // first columns of the table, and ADD COLUMN can have appended the others.
-void CheckFileColumns(const deed::PartInfo& part, const child_list_t<LogicalType>& file_columns,
+void CheckFileColumns(const DataPart& part, const child_list_t<LogicalType>& file_columns,
                       const TableDefinition& definition);
 
 [[noreturn]] void ThrowMissingIdentity(const TableDefinition& definition);

@@ -7,6 +7,7 @@
 #include <thread>
 #include <utility>
 
+#include "extensions/duckdb/commit_statement.h"
 #include "extensions/duckdb/sql_transaction.h"
 
 namespace duckdb::deedstore {
@@ -25,17 +26,16 @@ class SqlTransactionManager : public TransactionManager {
         return *started;
       }
     }
+    ReplaceCommitWithoutOptimizer(context);
     auto transaction = std::make_unique<SqlTransaction>(*this, context, catalog_);
     Transaction& started = *transaction;
     transactions_[&started] = std::move(transaction);
     return started;
   }
 
-  ErrorData CommitTransaction(ClientContext& context, Transaction& transaction) override {
+  ErrorData CommitTransaction(ClientContext& /*context*/, Transaction& transaction) override {
     try {
       ExtractTransaction(transaction)->Commit();
-      // Without the optimizer, COMMIT runs in a pipeline, which would now report an interrupt.
-      context.interrupted = false;
       return {};
     } catch (const std::exception& exception) {
       return {exception};

@@ -6,7 +6,7 @@
 
 **Cause.** The comparison counted each absent name as pending, also one that its import marker skips. The merged part then looked like a collision. An offset was also forgotten once merges had replaced all parts that had it.
 
-**Fix (S151).** The comparison lists the import markers, and omits the names that the run will skip. A marker has the offset of its part as the attribute `sequence_offset`, unless that is 0.
+**Fix (S151).** The comparison lists the import markers, and omits the names that the run will skip. A further marker has the [offset of the export](recovered_import_forgets_sequence_offset.md), unless that is 0.
 
 **Cost, by reasoning.** The import of an export into a table with parts lists that table's markers.
 

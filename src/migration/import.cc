@@ -78,8 +78,7 @@ class ImportRun {
   }
 
   Task<Result<bool>> AreOtherPartsImported() {
-    DEED_CO_ASSIGN_OR_RETURN(const ExportSummary summary,
-                             co_await SummarizeExport(node_.runtime(), source_));
+    const ExportSummary& summary = importer_.export_summary();
     if (pipeline_.report().failed_part_count > 0 || summary.lacks_indexes || summary.has_prefix) {
       co_return false;
     }

@@ -13,6 +13,7 @@
 #include "catalog/drop_history.h"
 #include "catalog/properties.h"
 #include "catalog/restore_history.h"
+#include "copy/outcome_status.h"
 #include "copy/part_uploader.h"
 #include "deed/limits.h"
 #include "runtime/backoff.h"
@@ -26,7 +27,6 @@ constexpr size_t kMarkersPerRemoval = 1000;
 constexpr size_t kMaxRemovalsInFlight = 8;
 constexpr std::string_view kTableMarkerInfix = "/table-";
 constexpr const char* kRetiredSuffix = "-retired";
-constexpr const char* kSequenceOffsetAttribute = "sequence_offset";
 
 // A marker outlasts the erasure of its part, so it does not contain the name.
 std::string ComputeShortDigest(std::string_view text) {
@@ -53,10 +53,7 @@ Remove CreateTableLock(std::string namespace_name, std::string marker_name) {
 }
 
 Task<Status> CommitMarkers(const NodeClient& node, std::vector<Mutation> mutations) {
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await node.Commit(std::move(mutations)));
-  co_return outcome.kind == OutcomeKind::kCommitted
-      ? Status()
-      : Status(StatusCode::kUnavailable, outcome.message);
+  co_return RequireCommit(co_await node.Commit(std::move(mutations)));
 }
 
 struct StoredTable {
@@ -290,33 +287,51 @@ Task<Result<bool>> ImportRecord::HasRetiredMarker(std::string_view name) const {
   co_return marker.has_value();
 }
 
-Result<Put> ImportRecord::CreateMarker(std::string_view name, uint64_t sequence_offset) const {
+Result<Put> ImportRecord::CreateMarker(std::string_view name) const {
   DEED_ASSIGN_OR_RETURN(Upload upload, PartUploader::CreateEmptyUpload(node_));
-  Put marker{marker_namespace_, GetMarkerName(name), std::move(upload)};
-  if (sequence_offset > 0) {
-    marker.attributes[kSequenceOffsetAttribute] = std::to_string(sequence_offset);
-  }
-  return marker;
+  return Put{marker_namespace_, GetMarkerName(name), std::move(upload)};
+}
+
+Task<Result<uint64_t>> ImportRecord::ReadSequenceOffset(std::string export_id) const {
+  const std::string prefix = GetOffsetMarkerPrefix(export_id);
+  uint64_t max_offset = 0;
+  const auto add_marker = [&](const PartInfo& marker) {
+    // The suffix of a retired marker is no number.
+    if (uint64_t offset = 0; absl::SimpleAtoi(marker.name.substr(prefix.size()), &offset)) {
+      max_offset = std::max(max_offset, offset);
+    }
+    return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await node_.VisitParts(marker_namespace_, {.prefix = prefix}, add_marker));
+  co_return max_offset;
+}
+
+Task<Status> ImportRecord::StoreSequenceOffset(std::string export_id, uint64_t offset) const {
+  const std::string name = GetOffsetMarkerPrefix(export_id) + std::to_string(offset);
+  return CommitMarkers(node_, {Put{.namespace_name = marker_namespace_,
+                                   .name = name,
+                                   .ignore_existing = true,
+                                   .is_empty = true}});
+}
+
+std::string ImportRecord::GetOffsetMarkerPrefix(const std::string& export_id) const {
+  return GetMarkerName(export_id) + "-offset-";
 }
 
 Task<Result<ImportRecord::MarkerStates>> ImportRecord::ListMarkerStates() const {
   MarkerStates states;
   const auto add_marker = [&](PartInfo marker) {
-    MarkerState state{.is_retired = marker.name.ends_with(kRetiredSuffix)};
-    if (state.is_retired) {
+    const bool is_retired = marker.name.ends_with(kRetiredSuffix);
+    if (is_retired) {
       marker.name.resize(marker.name.rfind(kRetiredSuffix));
     }
-    const std::string offset = marker.attributes.value_or(Attributes())[kSequenceOffsetAttribute];
-    if (!offset.empty() && !absl::SimpleAtoi(offset, &state.sequence_offset)) {
-      return MakeError(StatusCode::kCorrupt, "the import marker {} has the {} {}",
-                       QuoteText(marker.name), kSequenceOffsetAttribute, QuoteText(offset));
-    }
     // A marker precedes the retired one of its name, and overrides it.
-    states.try_emplace(std::hash<std::string>()(marker.name), state);
+    states.try_emplace(std::hash<std::string>()(marker.name), is_retired);
     return Status();
   };
-  DEED_CO_RETURN_IF_ERROR(co_await node_.VisitParts(
-      marker_namespace_, {.prefix = marker_prefix_, .include_attributes = true}, add_marker));
+  DEED_CO_RETURN_IF_ERROR(
+      co_await node_.VisitParts(marker_namespace_, {.prefix = marker_prefix_}, add_marker));
   co_return states;
 }
 

@@ -89,14 +89,16 @@ class ImportRecord {
   // These two make one try.
   Task<Result<bool>> HasMarker(std::string_view name) const;
   Task<Result<bool>> HasRetiredMarker(std::string_view name) const;
-  // Returns a mutation that is refused if the marker exists. The part gets `sequence_offset`.
-  Result<Put> CreateMarker(std::string_view name, uint64_t sequence_offset) const;
+  // Returns a mutation that is refused if the marker exists.
+  Result<Put> CreateMarker(std::string_view name) const;
 
-  struct MarkerState {
-    bool is_retired = false;
-    uint64_t sequence_offset = 0;
-  };
-  using MarkerStates = std::unordered_map<size_t, MarkerState>;  // By HashPartName.
+  // The sequence offset of an export is in the name of a marker, since a backup copies only those.
+  // Returns the highest one since the last restart, or 0.
+  Task<Result<uint64_t>> ReadSequenceOffset(std::string export_id) const;
+  Task<Status> StoreSequenceOffset(std::string export_id, uint64_t offset) const;
+
+  // By HashPartName: true if the name has only a retired marker.
+  using MarkerStates = std::unordered_map<size_t, bool>;
 
   Task<Result<MarkerStates>> ListMarkerStates() const;
   size_t HashPartName(std::string_view name) const;
@@ -105,6 +107,7 @@ class ImportRecord {
   using MarkerVersions = std::map<std::string, std::string>;  // By name.
 
   std::string GetMarkerName(std::string_view name) const;
+  std::string GetOffsetMarkerPrefix(const std::string& export_id) const;
   // Omits the table markers.
   Task<Result<MarkerVersions>> ListMarkers() const;
   // Removes those of `markers` that `forgotten_names` has, and retires the others.

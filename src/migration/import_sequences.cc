@@ -36,8 +36,9 @@ class ImportSequencePlanner {
       // A higher offset is new, or that of a share whose transaction has raised the index.
       DEED_CO_ASSIGN_OR_RETURN(comparison, co_await CompareParts());
     }
-    if (comparison.is_new_offset && scope_.share.count > 1) {
-      DEED_CO_RETURN_IF_ERROR(co_await StoreOffset(comparison.offset));
+    if (comparison.offset > comparison.stored_offset) {
+      DEED_CO_RETURN_IF_ERROR(
+          co_await record_.StoreSequenceOffset(scope_.summary.id, comparison.offset));
     }
     co_return ImportSequences{comparison.offset, comparison.offset + max_sequence_};
   }
@@ -51,8 +52,8 @@ class ImportSequencePlanner {
 
   struct Comparison {
     uint64_t offset = 0;
+    uint64_t stored_offset = 0;      // That of the export's marker.
     bool needs_reservation = false;  // A writer may still take the sequence of a pending part.
-    bool is_new_offset = false;
   };
 
   Task<Status> ReadExport(Source& source) {
@@ -89,17 +90,14 @@ class ImportSequencePlanner {
     DEED_CO_RETURN_IF_ERROR(
         co_await node_.VisitParts(options_.namespace_name, {}, add_stored_part));
     ImportRecord::MarkerStates markers;
-    if (!stored_sequences.empty()) {
+    if (!stored_sequences.empty() && options_.removed_part_policy != RemovedPartPolicy::kImport) {
       DEED_CO_ASSIGN_OR_RETURN(markers, co_await record_.ListMarkerStates());
     }
+    // The parts with the offset may have been merged, or may be those of another disk.
+    DEED_CO_ASSIGN_OR_RETURN(const uint64_t stored_offset,
+                             co_await record_.ReadSequenceOffset(scope_.summary.id));
 
-    uint64_t offset = 0;
-    if (scope_.summary.lacks_indexes) {  // The run cannot recognize the parts of other shares.
-      offset = markers[record_.HashPartName(scope_.GetOffsetName())].sequence_offset;
-    }
-    if (options_.removed_part_policy == RemovedPartPolicy::kImport) {
-      markers.clear();
-    }
+    uint64_t offset = stored_offset;
     std::vector<uint64_t> pending_sequences;
     for (const ExportedPart& part : parts_) {
       bool is_pending = part.has_prefix;
@@ -113,8 +111,7 @@ class ImportSequencePlanner {
         }
       } else if (const auto marker = markers.find(part.name_hash); marker != markers.end()) {
         // The merge that has replaced the part may have stated its sequence.
-        is_pending = is_pending && marker->second.is_retired && scope_.imports_retired_names;
-        offset = std::max(offset, marker->second.sequence_offset);
+        is_pending = is_pending && marker->second && scope_.imports_retired_names;
       }
       if (is_pending) {
         pending_sequences.push_back(part.sequence);
@@ -126,18 +123,11 @@ class ImportSequencePlanner {
       return sequence > offset && std::ranges::binary_search(pending_sequences, sequence - offset);
     };
     if (std::ranges::none_of(std::views::values(stored_sequences), is_repeated)) {
-      co_return Comparison{offset, /*needs_reservation=*/!pending_sequences.empty()};
+      co_return Comparison{offset, stored_offset, /*needs_reservation=*/!pending_sequences.empty()};
     }
     // Another share may reserve these sequences, and writers take further ones until the first put.
     max_used_sequence = std::max(max_used_sequence, offset + max_sequence_);
-    co_return Comparison{.offset = (max_used_sequence / kImportOffsetUnit + 2) * kImportOffsetUnit,
-                         .is_new_offset = true};
-  }
-
-  Task<Status> StoreOffset(uint64_t offset) const {
-    DEED_CO_ASSIGN_OR_RETURN(Put marker, record_.CreateMarker(scope_.GetOffsetName(), offset));
-    marker.overwrite = true;
-    co_return RequireCommit(co_await node_.Commit({std::move(marker)}));
+    co_return Comparison{(max_used_sequence / kImportOffsetUnit + 2) * kImportOffsetUnit};
   }
 
   Task<Status> ReserveSequences(uint64_t max_sequence) const {

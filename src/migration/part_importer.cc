@@ -58,9 +58,7 @@ bool HasDropOfAllNames(const ShardDrops& drops, const pb::DropFence& fence) {
 
 Task<Status> PartImporter::Start() {
   DEED_CO_ASSIGN_OR_RETURN(table_, co_await record_.ReadTable());
-  if (scope_.share.count > 1) {
-    DEED_CO_ASSIGN_OR_RETURN(scope_.summary, co_await SummarizeExport(node_.runtime(), source_));
-  }
+  DEED_CO_ASSIGN_OR_RETURN(scope_.summary, co_await SummarizeExport(node_.runtime(), source_));
   if (options_.restarts) {
     // It covers all shares and prefixes, since their runs may find the namespace no longer empty.
     const Selection all_names = scope_.SelectKnownNames();
@@ -91,7 +89,7 @@ Task<Status> PartImporter::ShareRestart() {
   }
   const std::string name = scope_.GetRestartName();
   if (options_.restarts && was_namespace_empty_ && scope_.summary.lacks_indexes) {
-    DEED_CO_ASSIGN_OR_RETURN(Put marker, record_.CreateMarker(name, /*sequence_offset=*/0));
+    DEED_CO_ASSIGN_OR_RETURN(Put marker, record_.CreateMarker(name));
     marker.ignore_existing = true;
     scope_.imports_retired_names = true;
     co_return RequireCommit(co_await node_.Commit({std::move(marker)}));
@@ -201,8 +199,7 @@ Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
   }
   // S104: the marker refuses the transaction if a concurrent run has imported the name meanwhile.
   if (!has_marker && is_record_complete_) {
-    DEED_CO_ASSIGN_OR_RETURN(mutations.emplace_back(),
-                             record_.CreateMarker(part.name, is_skipped ? 0 : sequences_.offset));
+    DEED_CO_ASSIGN_OR_RETURN(mutations.emplace_back(), record_.CreateMarker(part.name));
   }
   if (!mutations.empty()) {
     DEED_CO_RETURN_IF_ERROR(co_await CommitTableMarker());

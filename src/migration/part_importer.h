@@ -31,6 +31,8 @@ class PartImporter {
   // ImportPart calls it before it binds a part, so an import that binds none changes nothing.
   Task<Status> CommitProperties();
 
+  const ExportSummary& export_summary() const { return scope_.summary; }
+
   // It is safe to repeat. Fails with kPreconditionFailed if the name has other content, or may have
   // been removed after an import.
   Task<Result<PartResult>> ImportPart(const PlainPart& part);

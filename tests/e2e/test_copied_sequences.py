@@ -1,6 +1,7 @@
 """A restore, a backup and the import of an export keep the sequences of their source."""
 
 import pytest
+from backups import Backup
 from harness import write_directory
 from migration import publish_parts, run_json
 
@@ -98,6 +99,21 @@ def test_import_continues_after_a_merge(cluster, namespace, tmp_path, own_sequen
     cluster.run_deed("import", target, export, "--if-removed", "skip", "--first-import")
     sequences = list_sequences(cluster, target)
     assert sequences["b"] == imported["a2"] + 1000 < sequences["later"]
+
+
+def test_import_keeps_its_offset_in_a_recovered_backup(start_cluster, tmp_path):
+    cluster, export = start_cluster(1, "--in-memory"), tmp_path / "export"
+    backup = Backup(start_cluster(1, "--in-memory"), tmp_path / "node.log")
+    publish_with_sequences(cluster, "source", {"a": 1000, "b": 2000})
+    publish_with_sequences(cluster, "t", {"own": 1000})
+    cluster.run_deed("export", "source", export)
+    cluster.run_deed("import", "t", export, "--first-import", "--prefix", "a")
+    expected = list_sequences(cluster, "t")["a"] + 1000
+    cluster.run_deed("rm", "t", "a")
+    run_json(cluster, *backup.command)
+    backup.run_deed("recover")
+    backup.run_deed("import", "t", export, "--if-removed", "skip")
+    assert list_sequences(backup, "t")["b"] == expected
 
 
 def test_import_reserves_its_sequences_before_its_first_part(cluster, namespace, tmp_path):

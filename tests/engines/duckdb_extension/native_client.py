@@ -142,9 +142,10 @@ def connect_python(attach_sql):
     return connection, duckdb_connection.duckdb.Error
 
 
-def interrupt_commits(attach_sql):
+def interrupt_commits(attach_sql, setting_sql="PRAGMA enable_optimizer"):
     """Returns the ids whose COMMIT has succeeded."""
     connection, error_type = connect_python(attach_sql)
+    connection.execute(setting_sql)
 
     def interrupt_until(is_finished, delay_s):
         is_finished.wait(delay_s)
@@ -218,4 +219,4 @@ def drop_table_after_fork(attach_sql):
 
 
 if __name__ == "__main__":
-    print(json.dumps(globals()[sys.argv[1]](sys.argv[2])))
+    print(json.dumps(globals()[sys.argv[1]](*sys.argv[2:])))

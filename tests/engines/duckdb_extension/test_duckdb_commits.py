@@ -17,9 +17,9 @@ def process(attach):
     return process
 
 
-def run_scenario(store, name):
+def run_scenario(store, name, *arguments):
     command = [DUCKDB_BINARY_DIRECTORY / "python", Path(__file__).with_name("native_client.py")]
-    command += [name, f"ATTACH '{store.env['DEED_POOL']}' AS db (TYPE deed)"]
+    command += [name, f"ATTACH '{store.env['DEED_POOL']}' AS db (TYPE deed)", *arguments]
     variables = {
         "DEED_DUCKDB_EXTENSION": str(EXTENSION_PATH),
         "PYTHONPATH": str(REPOSITORY_ROOT / "scripts"),
@@ -60,6 +60,12 @@ def test_commit_fails_after_an_error_before_the_first_write(process, pragma):
 
 def test_interrupted_commit_reports_its_outcome(store, process):
     committed_ids = run_scenario(store, "interrupt_commits")
+    assert process.run_sql("FROM t ORDER BY id") == [[row_id] for row_id in committed_ids]
+
+
+@pytest.mark.parametrize("sql", ["PRAGMA disable_optimizer", "SET disabled_optimizers='extension'"])
+def test_interrupted_commit_reports_its_outcome_without_the_optimizer(store, process, sql):
+    committed_ids = run_scenario(store, "interrupt_commits", sql)
     assert process.run_sql("FROM t ORDER BY id") == [[row_id] for row_id in committed_ids]
 
 

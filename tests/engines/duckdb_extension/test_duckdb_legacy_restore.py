@@ -39,15 +39,16 @@ def create_restored_table(start_cluster):
     cluster = start_cluster(1, "--in-memory")
     with contextlib.closing(DuckdbProcess(cluster.env)) as process:
 
-        def create_table(old_sql, new_sql):
+        def create_table(old_sql, new_sql, *restore_options, is_new_table_legacy=True):
             process.attach_pool("BACKGROUND_MERGES false")
             process.run_sql(f"USE db; {old_sql}")
             remove_fields_after_version_0_5(cluster.nodes[0])
             process.run_sql(f"DROP TABLE t; {new_sql}")
-            remove_fields_after_version_0_5(cluster.nodes[0])
+            if is_new_table_legacy:
+                remove_fields_after_version_0_5(cluster.nodes[0])
             (drop,) = json.loads(cluster.run_deed("view", "ls", "main.t", "--json").stdout)["drops"]
             options = ("--before", drop["operation_id"], "--to", "main.t", "--keep-existing")
-            cluster.run_deed("restore", "main.t", *options)
+            cluster.run_deed("restore", "main.t", *options, *restore_options)
             return process
 
         yield create_table
@@ -61,6 +62,24 @@ def test_equal_columns_are_read_and_merged(create_restored_table):
     assert process.run_sql(query) == [[10, 2, 30]]
     assert process.run_sql(f"CHECKPOINT db; {query}") == [[10, 2, 30]]
     assert process.run_sql("SELECT count(DISTINCT __deed_part_index) FROM t") == [[1]]
+
+
+@pytest.mark.parametrize("is_new_table_legacy", [True, False])
+def test_data_parts_without_their_identity_are_checked(create_restored_table, is_new_table_legacy):
+    process = create_restored_table(
+        "CREATE TABLE t AS SELECT 1 AS id, 2 AS size",
+        "CREATE TABLE t (id INT, other INT)",
+        *("--prefix", "data/"),
+        is_new_table_legacy=is_new_table_legacy,
+    )
+    with pytest.raises(SqlError, match="of another table"):
+        process.run_sql("FROM t")
+
+
+def test_added_column_whose_default_is_null_is_read(create_restored_table):
+    sql = "CREATE TABLE t AS SELECT 1 AS id"
+    process = create_restored_table(sql, sql, "--prefix", "data/")
+    assert process.run_sql("ALTER TABLE t ADD n INT DEFAULT NULL::INT; FROM t") == [[1, None]] * 2
 
 
 @pytest.mark.parametrize(
