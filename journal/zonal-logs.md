@@ -58,7 +58,7 @@ What they gain is small: with two buckets down, takeovers, rounds and reads of z
 A variant would record a failed bucket in the head, and then need only the other two. By argument, it has the p99 of the last row after that write, but keeps
 the 41 ms and the second rule. It was not built.
 
-So the default is no fallback (S96). Without it, three more things were needed:
+Those quorums have since [become the default](bugs/zonal_bucket_loses_single_objects.md), because two copies do not survive a second fault. Until then, the default was no fallback (S96). Without it, three more things were needed:
 
 - A write that a bucket had failed for good, as with a denied session, had left the slot to the fallback. It is now repeated until two buckets vote.
 - The same held for a segment that the buckets reject as too large. The log now ends, and the next one has smaller segments.

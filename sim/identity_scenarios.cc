@@ -349,6 +349,7 @@ class Scenario {
   SimNode& StartZonalNode() {
     NodeConfig& config = cluster_.default_config();
     config.options.collector.is_enabled = true;
+    config.options.allows_zonal_fallback = deployment_.DrawBelow(2) == 0;
     config.tuning.repack.zonal_residence = deployment_.DrawBelow(2) == 0 ? 1s : 20s;
     cluster_.EnableZonalLogs();
     SimNode& node = cluster_.StartNode("node");
@@ -417,7 +418,7 @@ class Scenario {
                          "S77: the repair fails: {}", report.status().message())) {
       return;
     }
-    if (lacks_segments &&
+    if (lacks_segments && !cluster_.default_config().options.allows_zonal_fallback &&
         std::ranges::count(report->losses, "table", &RepairLoss::namespace_name) > 0) {
       std::erase_if(acknowledged_,
                     [](const auto& part) { return part.second.ends_with("-recent"); });

@@ -38,7 +38,7 @@ void StoreOracle::Observe(const AppliedChange& change) {
   }
   if (kind == ObjectKind::kSegment) {
     ObserveSegment(id.value(), change);
-  } else if (kind == ObjectKind::kSeal) {
+  } else if (kind == ObjectKind::kSeal && !change.key.starts_with(kFenceDirectory)) {
     ObserveSlot(id.value(), std::nullopt);
   } else if (kind == ObjectKind::kCheckpoint) {
     ObserveCheckpoint(DecodeOrAbort<pb::Checkpoint>(change.body));

@@ -87,7 +87,8 @@ class UnsafeTakeoverScenario {
     cluster_.CrashNode(first_);
     IgnoreConditions();
     cluster_.server().SetObserver([this](const AppliedChange& change) {
-      reporter_.Check(change.is_delete || DecodeTrailer(change.body)->kind != ObjectKind::kSeal,
+      reporter_.Check(change.is_delete || change.key.starts_with(kFenceDirectory) ||
+                          DecodeTrailer(change.body)->kind != ObjectKind::kSeal,
                       "S99: {} was sealed although the store ignores conditions", change.key);
     });
     if (random_.DrawBool(0.5)) {

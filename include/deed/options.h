@@ -108,11 +108,10 @@ struct NodeOptions {
   // Bound on the memory for the parts of the namespaces that the node leads or reads from the
   // store: the recent ones, and a cache of the others (docs/catalog.md). At least 16 KiB.
   uint64_t catalog_limit_bytes = uint64_t{256} << 20;
-  // If true, a server with a zonal log keeps serving its namespaces through the standard bucket
-  // while two zonal buckets are unreachable. It is off because each segment is then written to
-  // the standard bucket too, and has its latency while any zonal bucket is down. Turn it on if the
-  // failure of two zones must not stop writes. See journal/zonal-logs.md.
-  bool allows_zonal_fallback = false;
+  // If true, a zonal log acknowledges a segment once all three zonal buckets hold it, or one of
+  // them and the standard bucket. If false, two zonal buckets suffice. That is cheaper, and faster
+  // while one is down, but two faults can then lose commits. See docs/zonal-logs.md.
+  bool allows_zonal_fallback = true;
   // If set, the blocks that the node reads and writes are also cached in this directory, across
   // restarts. One node at a time uses it. See docs/operations.md.
   std::string cache_directory = {};

@@ -28,16 +28,17 @@ after each write instead of beside it. It would leave the stale reads above.
 S99 leaves a defect that begins after a sealer's check, or affects only the old leader's path or the zonal buckets. The leader reads its head after each write (S5), and the sealer walks after
 its fence (S131). So [a seal replaces no acknowledged segment](known_k1_unsafe_store_loses_commit.md), and a segment that replaces a seal is not acknowledged.
 
-`model/unsafe_store.pml` has both orders, and shows three losses that remain with them:
+A [fence object](unsafe_store_reopens_sealed_log.md) keeps a delayed write of the head from reopening the log, and a [nonce](known_k1_stale_reads_hide_commit.md) exposes a cache. These losses remain:
 
-| Flag | Loss |
+| Case | Shown by |
 |---|---|
-| `REACH_WRITER_REOPENS_HEAD` | The leader's delayed write of its head replaces the fence. Its next segment replaces the seal, and is acknowledged. |
-| `REACH_SEAL_REPLACES_SEGMENT` | A delayed seal replaces an unacknowledged segment, which another node may have read and served. |
-| `REACH_STALE_HEAD_LOSES_SEGMENT` | A [cache](known_k1_stale_reads_hide_commit.md) hides the fence. |
+| A delayed seal replaces an unacknowledged segment, which another node may have read and served. | `REACH_SEAL_REPLACES_SEGMENT` in `model/unsafe_store.pml` |
+| [A delayed segment replaces a seal.](delayed_segment_replaces_seal.md) | Its script |
+| A proxy repeats a write of the head that it has answered. | `ReopenedHeadTest.KnownBugProxyRepeatsAnAnsweredWriteOfTheHead` |
+| A delayed write replaces a binding. | The argument below |
+| The store answers from an outdated replica. | `REACH_STALE_HEAD_LOSES_SEGMENT` |
 
-A fence under a key of its own would close the first, for one more GET in each round. It was not built, since the other two remain, and a delayed write can replace a binding in the same way.
-`deed probe` through a new proxy, before the nodes use it, remains the protection.
+Each further object closes one case at most. A write that is sent before the store turns unsafe can arrive afterwards, and its sender may be dead by then, so no check stops it. It then replaces whatever has won its key. So every key
+for which two processes compete can change after its readers have acted on it, and only a format without such keys would be safe. `deed probe` through a new proxy, before the nodes use it, remains the protection.
 
 **Tests.** `ConditionVerifierTest` in `tests/library/pool_setup_test.cc`, `sim/unsafe_takeover_scenario.cc` and `sim/unsafe_store_check.cc`.
-`LogTest.KnownBugWriterReopensItsSealedLogIfTheStoreTurnsUnsafe` and the script `unsafe_store_reopens_sealed_log` are expected to fail.

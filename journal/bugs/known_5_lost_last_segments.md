@@ -65,7 +65,13 @@ Every sealer now waits for the witnesses (S134). A successor that had heard from
 detection of the failure, and so usually ends before the fence. `SlowWitnessTest` covers it.
 
 That does not end the loss, by the argument above: it helps only if a witness is alive, has heard the position, and is among the 16 that a server asks. `LogTest.KnownBugLostLastSegmentIsTakenForTheEnd` and the script
-`lost_last_segments_go_unreported` have no witness. A second object for each segment helps only if the loss spares it, and was not built. A read-only node has no peer secret, which would also let it write.
+`lost_last_segments_go_unreported` have no witness. A second object for each segment helps only if the loss spares it, and was not built.
+
+The script shows a case without any fix. Its only node is killed, so no memory remains, and the store loses every object that was written from the lost commits on. Any further object of those commits would be among them.
+
+A read-only node is in the same position, by its contract: it has no route to any node, and no peer secret, which would let it write. So the store is its only input, and that holds what a crash before the lost commits would have left.
+A witness could tell it only through the store, after it has noticed the writer's death, and the reader may come first. The first load by a witness stores the position in the head (S97), as does the collector before it seals a dead log.
+From then on, read-only nodes get `corrupt` too.
 
 **Tests.** `LostEndTest` in `tests/repair/lost_end_test.cc`, and `sim/damage/lost_end_scenario.cc`. Of its first ten seeds, 8, 8 and 1 caught the mutants `witness_ignored`,
 `witnessed_position_not_stored` and `idle_log_writes_nothing`. Of 40 ordinary seeds, 8 caught `unproven_position_sent`.

@@ -1,14 +1,20 @@
-# A zonal bucket that loses single objects can lose a segment
+# A zonal bucket that lost single objects could lose a segment
 
-**Open.** **Found by** a model-run review of the manual, which states this limit and that of two lost buckets.
+**Found by** a model-run review of the manual, which stated this limit and that of two lost buckets.
 
-**Symptom.** A segment is acknowledged from buckets A and B, and its write to C fails. A then loses that copy but keeps its identity, as while it is emptied object by object. A reader finds the slot empty.
+**Symptom.** A segment was acknowledged from buckets A and B, and its write to C failed. A then lost that copy but kept its identity, as while it is emptied object by object. A reader found the slot empty, and the part was `not_found`.
+If two buckets were lost, a segment that only they held had no copy anywhere.
 
-**Why no fix exists with these quorums.** A reader that hears from A and C gets the same replies as if the segment had never been written and B were down. It must then answer, since one failed bucket stops
-nothing. A third copy before each answer survives this, and the loss of two buckets. `zonal-fallback` has that quorum. It is not the default, since [it](known_8a_restored_process_with_fallback.md) more than doubles the latency while one zone
-is down, and the loss remains if the same fault takes the third copy too. Reading the mirror too helps only if
-the deletion happens to reach it first. `REACH_DELETED_COPY_LOSES_SEGMENT` in `model/zonal_slot.pml` shows the loss.
+**Cause.** The default quorum was two of three buckets. A reader that hears from A and C then gets the same replies as if the segment had never been written and B were down. It must answer, since one failed bucket stops nothing.
+So no fix exists with that quorum. `REACH_DELETED_COPY_LOSES_SEGMENT` in `model/zonal_slot.pml` shows the loss.
 
-If two buckets are lost, a segment that only they held has no copy anywhere. The repair lists that loss (S77).
+**Fix.** [`zonal-fallback`](known_8a_restored_process_with_fallback.md) is the default. A segment is acknowledged once all three buckets hold it, or one and the standard bucket. Readers already accepted any two of three copies, and
+the repair already copied the third bucket. After two lost buckets, it still lists a possible loss, because the store does not show which setting a writer had at the end of its log.
 
-**Test.** `KnownBugSegmentIsLostIfOneOfItsTwoCopiesIsDeleted` in `tests/node/zonal_test.cc` is expected to fail.
+**Cost.** [The manual](../../docs/performance.md#simulated-latency) has the figures: about 60% more for requests, and while one bucket is down, a publish is slower than with standard logs. Three load scenarios now miss their latency targets.
+
+**Limits.** `zonal-fallback = false` keeps the earlier quorum and its losses. With the default, a segment is still lost if its writer dies before the standard copy is stored, and two buckets that keep serving both lose that object.
+That is the case of [lost last segments](known_5_lost_last_segments.md), and a witness reports it.
+
+**Tests.** The script, and `DefaultLogSurvivesABucketThatLosesItsSegmentsAndKeepsServing` and `DefaultLogLosesNoCommit` in `tests/node/zonal_test.cc`. The simulator's `LoseZonalQuorum` permits no loss with the default.
+`KnownBugSegmentIsLostIfOneOfItsTwoCopiesIsDeleted` shows the other setting, and is expected to fail.

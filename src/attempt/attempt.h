@@ -39,6 +39,9 @@ struct Attempt {
 struct Committed {
   // Unset if a later revision has replaced this one.
   std::optional<VersionToken> token;
+  // The attempt was sent once, and that request was answered. So this process has no copy in
+  // transit.
+  bool is_only_copy = false;
 };
 
 // Proven by a read that shows another attempt in this attempt's place (S3).

@@ -53,6 +53,7 @@ struct Revision {
   StoredRevision stored;
   // Set by UpdateRegister: an attempt of that call is proven to have written this revision.
   bool is_own_write = false;
+  bool is_only_copy = false;  // Of that attempt; see Committed.
 };
 
 // Reads a register that need not exist yet.
@@ -99,6 +100,7 @@ Task<Result<Revision<Message>>> UpdateRegister(
     Message value = base->value;
     if (!edit(value)) {
       base->is_own_write = false;
+      base->is_only_copy = false;
       co_return std::move(*base);
     }
     auto [next, attempt] = PrepareOverwrite(pool, key, base->stored, value.SerializeAsString());
@@ -106,7 +108,7 @@ Task<Result<Revision<Message>>> UpdateRegister(
     if (auto* committed = std::get_if<Committed>(&outcome)) {
       next.token = std::move(committed->token);
       DEED_CO_RETURN_IF_ERROR(pool.guard->ObserveRevision(key, {}, next.contents, next.attempt_id));
-      co_return Revision<Message>{std::move(value), std::move(next), true};
+      co_return Revision<Message>{std::move(value), std::move(next), true, committed->is_only_copy};
     }
     const auto* unresolved = std::get_if<Unresolved>(&outcome);
     const Status cause = unresolved != nullptr

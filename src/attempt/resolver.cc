@@ -19,9 +19,6 @@ namespace {
 
 // A proxy with a size limit may be one of several, or may be reconfigured.
 constexpr int kMaxBodyRejectionCount = 3;
-// The backoff spreads these tries over about 6 s. That outlasts a rotation of credentials, and the
-// takeover from a leader whose writes alone are rejected.
-constexpr int kMaxUnreportedRejectionCount = 6;
 constexpr int kMaxOverdueDoublingCount = 6;
 
 class Resolution {
@@ -212,6 +209,7 @@ class Resolution {
 
   void StartTransmission(Permit permit) {
     last_transmission_time_ = runtime_.GetTime();
+    ++transmission_count_;
     const bool is_key_idle = unrejected_copy_count_++ == 0 && attempt_.revision == 0;
     (primary_.size() == 0 ? primary_ : hedges_).Spawn(Transmit(std::move(permit), is_key_idle));
   }
@@ -226,7 +224,7 @@ class Resolution {
     RecordRequestLatency(start_time);
     if (reply.ok()) {
       runtime_.Count<"attempt.committed_by_reply">();
-      Finish(Committed{*std::move(reply)});
+      Finish(Committed{.token = *std::move(reply), .is_only_copy = transmission_count_ == 1});
       co_return;
     }
     const bool is_rejected =
@@ -337,6 +335,7 @@ class Resolution {
   // The transmissions that the store has not throttled or rejected. It decides which requests
   // follow, never the outcome (S2).
   int unrejected_copy_count_ = 0;
+  int transmission_count_ = 0;
   int rejection_count_ = 0;
   int absent_copy_count_ = 0;  // The overdue copies until a read-back last found no object.
   int overdue_count_ = 0;      // The overdue copies that the budget has paid for.

@@ -24,6 +24,10 @@ Task<AttemptOutcome> CreateObject(PoolAccess& pool, std::string key, ObjectBody 
 // The same for an object whose author does not matter. Returns OK once `key` exists.
 Task<Status> EnsureObject(PoolAccess& pool, std::string key, ObjectBody body, TimePoint deadline);
 
+// The backoff spreads these tries over about 6 s. That outlasts a rotation of credentials, and the
+// takeover from a leader whose writes alone are rejected.
+inline constexpr int kMaxUnreportedRejectionCount = 6;
+
 // Gets the permanent error of a try, and the time at which that try began.
 using RejectionObserver = std::function<void(const Status& error, TimePoint start_time)>;
 

@@ -56,9 +56,8 @@ void NodeSettings::AddOptions(CLI::App& command) {
           ->capture_default_str(),
       AddSecondsOption(command, "--join-delay", join_delay,
                        "Time for which a split namespace must be quiet before it is joined"),
-      command.add_flag_callback(
-          "--zonal-fallback", [this] { allows_zonal_fallback = true; },
-          "Serve while two zonal buckets are unreachable; writes are slower if any is"),
+      command.add_flag("--zonal-fallback", allows_zonal_fallback,
+                       "On by default; with =false, two lost zonal buckets can lose commits"),
       AddSecondsOption(command, "--slow-request-threshold", slow_request_threshold,
                        "Requests that take longer are logged; 0 logs none"),
       AddSecondsOption(command, "--shutdown-delay", shutdown_delay,
@@ -104,6 +103,8 @@ std::vector<std::string> NodeSettings::GetGivenArguments() const {
       arguments.push_back(option->get_name());
       if (option->get_expected_max() > 0) {
         arguments.push_back(option->results().back());
+      } else if (option->results().back() != "true") {
+        arguments.back() += "=" + option->results().back();
       }
     }
   }

@@ -36,6 +36,8 @@ std::string GetUnloadedDirectoryKey(uint32_t directory_index) {
 
 std::string GetHeadKey(LogId log) { return absl::StrCat("logs/", log.ToString(), "/head"); }
 
+std::string GetFenceKey(LogId log) { return kFenceDirectory + log.ToString(); }
+
 std::string GetRegistrationKey(LogId log) { return kRegistrationDirectory + log.ToString(); }
 
 std::optional<LogId> ParseHeadKey(std::string_view key) {

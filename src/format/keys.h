@@ -21,6 +21,11 @@ std::string GetHeadKey(LogId log);
 // Returns nullopt for a key that GetHeadKey does not produce.
 std::optional<LogId> ParseHeadKey(std::string_view key);
 
+inline constexpr const char* kFenceDirectory = "fences/";
+
+// The object that a sealer creates beside its write of the head (S131).
+std::string GetFenceKey(LogId log);
+
 inline constexpr std::string_view kUnloadedDirectoryPrefix = "unloaded/";
 std::string GetUnloadedDirectoryKey(uint32_t directory_index);
 

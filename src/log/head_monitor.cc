@@ -101,13 +101,20 @@ Task<Status> HeadMonitor::NameCheckpoint(uint64_t checkpoint_number, uint64_t po
     head.set_min_epoch(min_epoch);
     return true;
   };
+  verified_revision_ = 0;  // The rounds read the fence beside the head, instead of after it.
   DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head,
                            co_await UpdateRegister<pb::Head>(pool_, GetHeadKey(writer_.log()), edit,
                                                              kNoDeadline, head_));
+  const uint64_t answered_revision = head.is_only_copy ? head.stored.contents.revision() : 0;
   DEED_CO_RETURN_IF_ERROR(Observe(std::move(head)));
+  TaskScope checks(pool_.runtime);
   if (is_new) {  // A restore may have removed it, and left the head that this write replaced (S27).
-    co_await CheckExists(ObjectId::ForCheckpoint(writer_.log(), checkpoint_number));
+    checks.Spawn(CheckExists(ObjectId::ForCheckpoint(writer_.log(), checkpoint_number)));
   }
+  if (co_await IsFenceAbsent(std::nullopt)) {
+    verified_revision_ = answered_revision;
+  }
+  co_await checks.Join();
   co_return pool_.guard->status();
 }
 
@@ -209,9 +216,18 @@ Task<> HeadMonitor::RunRound(SlotTracker::Round round, Permit permit) {
     checks.Spawn(CheckSlot(round.number, sequence, has_failed));
   }
   StartMembershipCheck();
+  const bool has_fence_check = round.reads_fence && MayHeadBeReopened();
+  if (has_fence_check) {
+    checks.Spawn(CheckFence(round.number));
+  }
   const bool is_open = (co_await ReadHead(std::move(permit))).ok();
   if (is_open) {
     stall_start_time_.reset();
+    if (!MayHeadBeReopened()) {
+      writer_.slots().RecordAbsentFence(round.number);
+    } else if (round.reads_fence && !has_fence_check) {
+      checks.Spawn(CheckFence(round.number));
+    }
   }
   if (is_membership_outdated_) {
     co_await membership_check_.Join();
@@ -231,9 +247,10 @@ Task<> HeadMonitor::CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence,
   pool_.runtime.Count<"log.slot_checks">();
   const ObjectId slot = ObjectId::ForSegment(writer_.log(), sequence);
   ZonalLog* const zonal = writer_.zonal();
-  const Result<GetReply> reply = co_await (
-      zonal != nullptr ? zonal->CheckSlot(slot.ToKey(), pool_.runtime.GetTime() + kReadTimeout)
-                       : ReadTrailer(slot, pool_.controller->reads().Borrow(Priority::kLog)));
+  const Result<GetReply> reply =
+      co_await (zonal != nullptr
+                    ? zonal->CheckSlot(slot.ToKey(), pool_.runtime.GetTime() + kReadTimeout)
+                    : ReadTrailer(slot.ToKey(), pool_.controller->reads().Borrow(Priority::kLog)));
   if (reply.ok()) {
     writer_.ObserveSlot(sequence, *reply);
   } else if (reply.code() == StatusCode::kMissingObject) {
@@ -255,9 +272,30 @@ Task<Status> HeadMonitor::ReadHead(std::optional<Permit> permit) {
   co_return head.ok() ? Observe(*std::move(head)) : head.status();
 }
 
-Task<Result<GetReply>> HeadMonitor::ReadTrailer(const ObjectId& object,
-                                                std::optional<Permit> permit) {
-  GetRequest request{.key = object.ToKey(), .range = ByteRange{.length = kTrailerBytes}};
+// S131: on a store that ignores conditions, a delayed write can replace a fenced head. The guard
+// notices that of an earlier revision.
+bool HeadMonitor::MayHeadBeReopened() const {
+  return head_.stored.contents.revision() != verified_revision_;
+}
+
+Task<bool> HeadMonitor::IsFenceAbsent(std::optional<Permit> permit) {
+  const Result<GetReply> fence =
+      co_await ReadTrailer(GetFenceKey(writer_.log()), std::move(permit));
+  if (fence.ok()) {
+    EndLog();
+  }
+  co_return fence.code() == StatusCode::kMissingObject;
+}
+
+Task<> HeadMonitor::CheckFence(SlotTracker::RoundNumber round) {
+  if (co_await IsFenceAbsent(pool_.controller->reads().Borrow(Priority::kLog))) {
+    writer_.slots().RecordAbsentFence(round);
+    writer_.Advance();
+  }
+}
+
+Task<Result<GetReply>> HeadMonitor::ReadTrailer(std::string key, std::optional<Permit> permit) {
+  GetRequest request{.key = std::move(key), .range = ByteRange{.length = kTrailerBytes}};
   return ReadVerified(pool_, std::move(request), [](const GetReply&) { return Status(); },
                       {pool_.runtime.GetTime() + kReadTimeout, Priority::kLog, std::move(permit)});
 }
@@ -358,7 +396,7 @@ Task<Status> HeadMonitor::CheckRecentSegments() {
 
 Task<> HeadMonitor::CheckExists(ObjectId object) {
   const bool is_segment = object.kind() == ObjectId::Kind::kSegment;
-  if ((co_await ReadTrailer(object)).code() == StatusCode::kMissingObject &&
+  if ((co_await ReadTrailer(object.ToKey())).code() == StatusCode::kMissingObject &&
       (co_await ReadHead(std::nullopt)).ok() &&
       object.GetNumber() >= (is_segment ? proposed_.floor() : proposed_.checkpoint_number())) {
     EndLog();

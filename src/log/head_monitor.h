@@ -71,7 +71,10 @@ class HeadMonitor {
   TimePoint GetNextRoundTime() const;
   Task<> RunRound(SlotTracker::Round round, Permit permit);
   Task<Status> ReadHead(std::optional<Permit> permit);
-  Task<Result<GetReply>> ReadTrailer(const ObjectId& object, std::optional<Permit> permit = {});
+  Task<bool> IsFenceAbsent(std::optional<Permit> permit);
+  Task<> CheckFence(SlotTracker::RoundNumber round);
+  bool MayHeadBeReopened() const;
+  Task<Result<GetReply>> ReadTrailer(std::string key, std::optional<Permit> permit = {});
   Task<> CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, bool& has_failed);
   void StartMembershipCheck();
   Task<> CheckMembership();
@@ -101,6 +104,9 @@ class HeadMonitor {
   uint64_t last_sampled_sequence_ = 0;
   // The greatest values that this process has tried to write to the head.
   pb::Head proposed_;
+  // A revision of the head that has replaced no fenced one, and of which this process has no copy
+  // in transit, or 0. While the head has it, the log has never been fenced (S131).
+  uint64_t verified_revision_ = 0;
   std::optional<TimePoint> stall_start_time_;
   std::string member_shard_key_;
   TimePoint last_membership_time_ = last_read_time_;  // The end of the last check.

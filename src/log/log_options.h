@@ -61,7 +61,7 @@ struct LogOptions {
   Duration min_zonal_flush_interval = 3ms;
   Duration max_zonal_flush_interval = 25ms;
   // See ZonalLog::Fallback and NodeOptions::allows_zonal_fallback.
-  bool allows_zonal_fallback = false;
+  bool allows_zonal_fallback = true;
   Duration zonal_fallback_delay = 2s;
   uint64_t pipeline_depth = kMaxPipelineDepth;
   // Back-pressure starts when the unproven segments hold this many bytes.

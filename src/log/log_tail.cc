@@ -61,8 +61,18 @@ Task<Result<pb::Head>> FenceHead(PoolAccess& pool, LogId log, TimePoint deadline
   };
   // A writer may have crashed between its registration and the creation of its head.
   DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head, co_await FindHead(pool, log, deadline));
+  // S131. The writers of earlier format versions do not read that object.
+  TaskScope scope(pool.runtime);
+  std::optional<Future<Status>> fence_creation;
+  if (head.value.state() != pb::Head::RETIRED && pool.guard->is_upgraded()) {
+    fence_creation =
+        SpawnFuture(scope, EnsureObject(pool, GetFenceKey(log), {ObjectKind::kSeal}, deadline));
+  }
   DEED_CO_ASSIGN_OR_RETURN(
       head, co_await UpdateRegister<pb::Head>(pool, GetHeadKey(log), fence, deadline, head));
+  if (fence_creation) {
+    DEED_CO_RETURN_IF_ERROR(co_await fence_creation->Take());
+  }
   pool.runtime.Count<"log.heads_fenced">(head.is_own_write ? 1 : 0);
   co_return std::move(head.value);
 }

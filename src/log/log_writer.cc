@@ -538,7 +538,8 @@ Task<> LogWriter::StartDeferredTimers() {
 Task<> LogWriter::WriteZonalBatch(uint64_t sequence) {
   pool_.runtime.Count<"log.segments">();
   const ZonalLog::WriteOutcome outcome =
-      co_await zonal_->WriteSegment(GetClosedBatch(sequence).attempt);
+      co_await zonal_->WriteSegment(GetClosedBatch(sequence).attempt,
+                                    std::bind_front(&LogWriter::RecordRejection, this, sequence));
   if (outcome == ZonalLog::WriteOutcome::kEnded) {
     pool_.runtime.Count<"log.seal_found">();
     End();

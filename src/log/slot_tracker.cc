@@ -38,6 +38,10 @@ SlotTracker::RoundNumber SlotTracker::RequireReadProof() {
 
 SlotTracker::Round SlotTracker::StartRound(bool serves_reads) {
   Round round{.number = ++sent_round_};
+  // A round without a new segment repeats a read that is slow or has failed.
+  round.reads_fence =
+      required_fence_round_ > (HasNewSegment() ? sent_fence_round_ : absent_fence_round_);
+  sent_fence_round_ = round.reads_fence ? round.number : sent_fence_round_;
   const bool has_read = serves_reads && HasUnsettledRead();
   for (uint64_t sequence = checked_position_; sequence < closed_position_; ++sequence) {
     // A segment that nothing repeats is durable only with its own proof, which also checks it.
@@ -85,6 +89,10 @@ void SlotTracker::RecordOpenHead(RoundNumber round, TimePoint send_time) {
   open_send_time_ = std::max(open_send_time_, send_time);
 }
 
+void SlotTracker::RecordAbsentFence(RoundNumber round) {
+  absent_fence_round_ = std::max(absent_fence_round_, round);
+}
+
 void SlotTracker::RecordEmptySlot(RoundNumber round, uint64_t sequence) {
   if (sequence >= first_sequence_) {
     GetSlot(sequence).empty_round = std::max(GetSlot(sequence).empty_round, round);
@@ -116,7 +124,7 @@ bool SlotTracker::IsChecked(uint64_t sequence) const {
 }
 
 bool SlotTracker::IsConfirmed(const Conclusion& conclusion) const {
-  return open_round_ >= conclusion.head_round;
+  return open_round_ >= conclusion.head_round && absent_fence_round_ >= conclusion.fence_round;
 }
 
 void SlotTracker::Advance() {
@@ -132,6 +140,7 @@ void SlotTracker::Advance() {
   while (settled_position_ < std::min(durable_position_, checked_position_)) {
     if (const Slot& slot = GetSlot(settled_position_++); !slot.is_continued) {
       settled_segments_.push_back({.head_round = sent_round_ + 1, .position = settled_position_});
+      settled_segments_.back().fence_round = required_fence_round_ = sent_round_ + 1;
     }
   }
   if (HasUnsettledRead()) {
@@ -164,6 +173,10 @@ void SlotTracker::SettleReads() {
   if (newest_round > settled_read_round_) {
     settled_read_round_ = newest_round;
     settled_reads_.push_back({.head_round = sent_round_ + 1, .read_round = newest_round});
+    if (closed_position_ > effective_position_) {  // Otherwise the reads would have found a seal.
+      settled_reads_.back().fence_round = newest_round;
+      required_fence_round_ = std::max(required_fence_round_, newest_round);
+    }
   }
 }
 

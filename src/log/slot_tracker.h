@@ -26,6 +26,7 @@ class SlotTracker {
   struct Round {
     RoundNumber number = 0;
     std::vector<uint64_t> slots;
+    bool reads_fence = false;  // See RecordAbsentFence.
   };
 
   // Closes the open slot. The next one may be repeated in the `next_repeat_distance` after it.
@@ -42,6 +43,9 @@ class SlotTracker {
   // Without `serves_reads`, the round omits the slots that only read proofs need.
   Round StartRound(bool serves_reads = true);
   void RecordOpenHead(RoundNumber round, TimePoint send_time);
+  // The log was not fenced, even if the store ignores conditions. A segment needs that beside the
+  // open head, since it may have replaced a seal, and a delayed write the fenced head (S131).
+  void RecordAbsentFence(RoundNumber round);
   void RecordEmptySlot(RoundNumber round, uint64_t sequence);
   // Follows the last reply of `round`. After a failure, the next round repeats its reads.
   void EndRound(const Round& round, bool has_failed);
@@ -84,9 +88,11 @@ class SlotTracker {
     RoundNumber empty_round = 0;  // The last one that found it empty.
   };
 
-  // A conclusion that holds once a read of the head in `head_round` or later shows it open.
+  // A conclusion that holds once a read of the head in `head_round` or later shows it open, and a
+  // read in `fence_round` or later finds no fence object.
   struct Conclusion {
     RoundNumber head_round = 0;
+    RoundNumber fence_round = 0;
     uint64_t position = 0;       // Of a segment.
     RoundNumber read_round = 0;  // Of a read.
   };
@@ -117,6 +123,9 @@ class SlotTracker {
   uint64_t round_position_ = 0;  // The closed position when `sent_round_` started.
   RoundNumber open_round_ = 0;
   TimePoint open_send_time_ = TimePoint::min();
+  RoundNumber required_fence_round_ = 0;  // The greatest of all conclusions.
+  RoundNumber sent_fence_round_ = 0;
+  RoundNumber absent_fence_round_ = 0;
 
   bool has_new_read_ = false;
   RoundNumber required_read_round_ = 0;

@@ -1,6 +1,8 @@
 #include "zonal/zonal_log.h"
 
 #include <algorithm>
+#include <bitset>
+#include <functional>
 #include <utility>
 
 #include "attempt/register.h"
@@ -80,9 +82,12 @@ Task<bool> ZonalLog::WaitBeforeFallback(FanOut<T>& results, Predicate is_decided
 // An error that a request does not repeat by itself, such as a denied session, may end too. The
 // FanOut cancels this once the other buckets have decided.
 template <typename RequestVote>
-Task<Result<bool>> ZonalLog::RepeatUntilVote(size_t index, RequestVote request_vote) {
+Task<Result<bool>> ZonalLog::RepeatUntilVote(size_t index, RequestVote request_vote,
+                                             RejectionObserver observer) {
   Backoff backoff(runtime_, 100ms, 5s);
+  int rejection_count = 0;
   while (true) {
+    const TimePoint start_time = runtime_.GetTime();
     Result<bool> vote = co_await request_vote(index);
     if (vote.ok()) {
       co_return vote;
@@ -98,11 +103,14 @@ Task<Result<bool>> ZonalLog::RepeatUntilVote(size_t index, RequestVote request_v
         co_return false;
       }
     }
+    if (!IsTransient(vote.code()) && ++rejection_count > kMaxUnreportedRejectionCount && observer) {
+      observer(vote.status(), start_time);
+    }
     co_await backoff.Wait();
   }
 }
 
-Task<ZonalLog::WriteOutcome> ZonalLog::WriteSegment(Attempt attempt) {
+Task<ZonalLog::WriteOutcome> ZonalLog::WriteSegment(Attempt attempt, RejectionObserver observer) {
   if (!standard_.guard->status().ok()) {
     co_return WriteOutcome::kEnded;
   }
@@ -113,7 +121,16 @@ Task<ZonalLog::WriteOutcome> ZonalLog::WriteSegment(Attempt attempt) {
   const auto vote = [this, attempt, has_copy](size_t index) {
     return VoteForSegment(index, attempt, has_copy);
   };
-  votes.StartAll([&](size_t index) { return RepeatUntilVote(index, vote); });
+  const auto rejecting_buckets = std::make_shared<std::bitset<kZonalBucketCount>>();
+  const auto observe = [this, rejecting_buckets, observer](size_t index, const Status& error,
+                                                           TimePoint start_time) {
+    const size_t required_count = fallback_.is_allowed ? 1 : kZonalQuorum;
+    if (rejecting_buckets->set(index).count() + required_count > kZonalBucketCount && observer) {
+      observer(error, start_time);
+    }
+  };
+  votes.StartAll(
+      [&](size_t index) { return RepeatUntilVote(index, vote, std::bind_front(observe, index)); });
   if (!fallback_.is_allowed) {
     co_await WaitForTimelyQuorum(votes, [&] { return IsDecided(votes); });
     co_return co_await WaitForVotes(votes);
@@ -122,7 +139,7 @@ Task<ZonalLog::WriteOutcome> ZonalLog::WriteSegment(Attempt attempt) {
   // even if all three buckets hold the segment.
   const auto scope = std::make_shared<TaskScope>(runtime_);
   const Future<WriteOutcome> standard_outcome =
-      SpawnFuture(*scope, WriteStandardCopy(std::move(attempt), has_copy));
+      SpawnFuture(*scope, WriteStandardCopy(std::move(attempt), has_copy, std::move(observer)));
   co_await WaitForTimelyQuorum(votes, [&] { return IsDecided(votes); });
   const WriteOutcome outcome =
       co_await (IsDecided(votes) ? WaitForVotes(votes)
@@ -292,10 +309,11 @@ Task<Result<bool>> ZonalLog::VoteForSegment(size_t index, Attempt attempt, Futur
 
 // S96: a zonal copy shows that no other run has all three. A listing of the standard bucket shows a
 // gap before this segment, so it needs no position in a mirror.
-Task<ZonalLog::WriteOutcome> ZonalLog::WriteStandardCopy(Attempt attempt, Future<bool> has_copy) {
+Task<ZonalLog::WriteOutcome> ZonalLog::WriteStandardCopy(Attempt attempt, Future<bool> has_copy,
+                                                         RejectionObserver observer) {
   co_await has_copy.Wait();
-  const AttemptOutcome outcome =
-      co_await ResolveAttemptToEnd(standard_, std::move(attempt), Priority::kLog);
+  const AttemptOutcome outcome = co_await ResolveAttemptToEnd(
+      standard_, std::move(attempt), Priority::kLog, std::nullopt, std::move(observer));
   runtime_.Count<"zonal.standard_segments">();
   co_return std::holds_alternative<Committed>(outcome) ? WriteOutcome::kUnchecked
                                                        : WriteOutcome::kEnded;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "attempt/attempt.h"
+#include "attempt/resolver.h"
 #include "format/control.pb.h"
 #include "format/segment_kind.h"
 #include "runtime/single_flight.h"
@@ -42,8 +43,9 @@ class ZonalLog {
     return fallback_.is_allowed ? kAllCopiesSegmentKind : ObjectKind::kSegment;
   }
 
-  // The segment must have been encoded with that kind.
-  Task<WriteOutcome> WriteSegment(Attempt attempt);
+  // The segment must have been encoded with that kind. `observer` gets the lasting rejections that
+  // may leave it without a quorum, also after the return, until this object is destroyed.
+  Task<WriteOutcome> WriteSegment(Attempt attempt, RejectionObserver observer = nullptr);
 
   // All segments before `position` are durable. Later writes store that in the mirrors.
   void SetDurablePosition(uint64_t position);
@@ -71,8 +73,10 @@ class ZonalLog {
   Task<Result<bool>> WriteCopy(size_t index, Attempt attempt);
   Task<Result<bool>> VoteForSegment(size_t index, Attempt attempt, Future<bool> has_copy);
   template <typename RequestVote>
-  Task<Result<bool>> RepeatUntilVote(size_t index, RequestVote request_vote);
-  Task<WriteOutcome> WriteStandardCopy(Attempt attempt, Future<bool> has_copy);
+  Task<Result<bool>> RepeatUntilVote(size_t index, RequestVote request_vote,
+                                     RejectionObserver observer = nullptr);
+  Task<WriteOutcome> WriteStandardCopy(Attempt attempt, Future<bool> has_copy,
+                                       RejectionObserver observer);
   Task<> WaitForStandardWrites(size_t max_write_count);
   Task<WriteOutcome> WaitForVotes(Votes& votes);
   Task<WriteOutcome> CheckMirrors();

@@ -21,7 +21,8 @@ from pool_objects import PoolObjects
 LARGE_BYTES = 1 << 20
 ROUND_OPTIONS = ("--gc-interval", "0.2", "--chunk-size", "1MiB")
 CONTROL_KEY = re.compile(
-    r"pool|secret|(gc|members|registrations|namespaces|created)/.*|logs/\w+/(head|checkpoints/.*)"
+    r"pool|secret|(gc|members|registrations|namespaces|created|fences)/.*"
+    r"|logs/\w+/(head|checkpoints/.*)"
 )
 
 

@@ -13,7 +13,7 @@ def get_counter(node, name):
 
 
 def test_parts_survive_their_leader_and_one_bucket(start_cluster):
-    cluster = start_cluster(2, "--zonal-logs")
+    cluster = start_cluster(2, "--zonal-logs", "--zonal-fallback=false")
     first, second = cluster.nodes
     files = create_files()
     cluster.set_faults(bucket=BUCKETS[0], error_before_apply=1)
@@ -26,6 +26,14 @@ def test_parts_survive_their_leader_and_one_bucket(start_cluster):
     assert second.read_part("table", "part") == files
     assert get_counter(second, "zonal.disputed_reads") > 0
     cluster.run_deed("fsck", "--verify-data")
+
+
+def test_default_leader_commits_in_the_standard_bucket_without_one_bucket(start_cluster):
+    cluster = start_cluster(1, "--zonal-logs", "--in-memory")
+    (node,) = cluster.nodes
+    cluster.set_faults(bucket=BUCKETS[0], error_before_apply=1)
+    node.publish("table", "part", create_files()).expect(200)
+    assert get_counter(node, "zonal.standard_segments") > 0
 
 
 def test_a_running_pool_turns_zonal_logs_off_and_on(start_cluster):

@@ -300,13 +300,18 @@ def create_zonal_scenario(node_count: int, duration_s: float, seed: int) -> Scen
     steps += kill_at_single_copy(duration_s - 4, seed)
     steps.append(Step(duration_s, Action.SET_STORE_FAULTS, store_faults=[fail_bucket(seed + 1)]))
     return Scenario(
-        steps, ["error_before_apply"], has_healthy_nodes=False, actor_count=1, has_zonal_logs=True
+        steps,
+        ["error_before_apply"],
+        has_healthy_nodes=False,
+        actor_count=1,
+        has_zonal_logs=True,
+        node_arguments=("--zonal-fallback=false",),
     )
 
 
 def create_zonal_fallback_scenario(node_count: int, duration_s: float, seed: int) -> Scenario:
     scenario = create_zonal_scenario(node_count, duration_s, seed)
-    return dataclasses.replace(scenario, node_arguments=("--zonal-fallback",))
+    return dataclasses.replace(scenario, node_arguments=())
 
 
 SCENARIOS: dict[str, Callable[[int, float, int], Scenario]] = {

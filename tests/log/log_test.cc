@@ -481,7 +481,8 @@ TEST_F(LogTest, SealKeepsAConcurrentSegmentIfTheStoreTurnsUnsafeAfterItsCheck) {
   EXPECT_EQ(Refresh().end_position, 1);
   // The writer commits while the sealer repeats its fence.
   server_.SetFaults(
-      {{.key_prefix = GetHeadKey(kLog), .client = "second", .error_before_apply = 1}});
+      {{.key_prefix = GetHeadKey(kLog), .client = "second", .error_before_apply = 1},
+       {.key_prefix = GetFenceKey(kLog), .client = "second", .error_before_apply = 1}});
   const auto pass_check = [this](TimePoint deadline) -> Task<Status> {
     co_await Sleep(second_.runtime, 400ms);
     const Status status = co_await writer_->WaitUntilEffective(Append(), deadline);
@@ -506,18 +507,81 @@ TEST_F(LogTest, SegmentThatReplacesASealIsNotAcknowledged) {
   EXPECT_FALSE(WaitUntilEffective(position).ok());
 }
 
-// The writer's overwrite of the head replaces the fence, and its next segment replaces the seal.
-TEST_F(LogTest, KnownBugWriterReopensItsSealedLogIfTheStoreTurnsUnsafe) {
-  OpenLog();
-  CommitSegments(1);
-  server_.SetFaults({{.key_prefix = GetHeadKey(kLog), .client = "first", .read_error = 1}});
-  scheduler_.RunFor(100ms);
-  first_.runtime.Pause();
-  ASSERT_EQ(Seal().end_position, 1);
-  server_.SetDefects({.ignores_conditions = true});
-  first_.runtime.Resume();
+class ReopenedHeadTest : public LogTest {
+ protected:
+  void SetUp() override {
+    OpenLog();
+    CommitSegments(1);
+    CreateCheckpoint();
+  }
+
+  // Seals the log at slot 1, unnoticed by its writer. The store then ignores conditions.
+  void SealDuringPause() {
+    server_.SetFaults({{.key_prefix = GetHeadKey(kLog), .client = "first", .read_error = 1}});
+    scheduler_.RunFor(100ms);
+    first_.runtime.Pause();
+    ASSERT_EQ(Seal().end_position, 1);
+    server_.SetDefects({.ignores_conditions = true});
+    first_.runtime.Resume();
+  }
+
+  // A delayed copy of the head's current revision arrives after the seal.
+  void SealAndReopen() {
+    const Cord open_head = server_.objects().Get(GetHeadKey(kLog))->body;
+    SealDuringPause();
+    ASSERT_TRUE(server_.objects().Overwrite(GetHeadKey(kLog), open_head).ok());
+    server_.SetFaults({});
+  }
+
+  void RewriteHeadWithRetransmission() {
+    server_.SetFaults(
+        {{.key_prefix = GetHeadKey(kLog), .error_before_apply = 1, .max_fault_count = 1}});
+    CreateCheckpoint();
+  }
+};
+
+TEST_F(ReopenedHeadTest, CheckpointThatReplacesTheFencedHeadEndsTheLog) {
+  SealDuringPause();
   CreateCheckpoint();
-  server_.SetFaults({});
+  EXPECT_TRUE(writer_->is_ended());
+  EXPECT_EQ(DecodeTrailer(server_.objects().Get(GetSlotKey(1))->body)->kind, ObjectKind::kSeal);
+}
+
+TEST_F(ReopenedHeadTest, SegmentIsNotAcknowledgedAfterADelayedCopyOfAnOwnWrite) {
+  RewriteHeadWithRetransmission();
+  SealAndReopen();
+  EXPECT_FALSE(WaitUntilEffective(Append()).ok());
+  EXPECT_TRUE(writer_->is_ended());
+}
+
+TEST_F(ReopenedHeadTest, SegmentIsNotAcknowledgedAfterADelayedWriteOfAnotherNode) {
+  const auto keep_value = [](pb::Head&) { return true; };
+  ASSERT_TRUE(
+      second_.runtime
+          .Run(UpdateRegister<pb::Head>(second_.pool, GetHeadKey(kLog), keep_value, GetDeadline()))
+          .ok());
+  SealAndReopen();
+  EXPECT_FALSE(WaitUntilEffective(Append()).ok());
+  EXPECT_TRUE(writer_->is_ended());
+}
+
+TEST_F(ReopenedHeadTest, ReadIsNotProvenAfterASegmentHasReplacedTheSeal) {
+  RewriteHeadWithRetransmission();
+  SealAndReopen();
+  server_.SetFaults({{.key_prefix = GetFenceKey(kLog), .read_error = 1}});
+  EXPECT_FALSE(WaitUntilEffective(Append(), 5s).ok());
+  EXPECT_FALSE(first_.runtime.Run(monitor_->ProveOpen(GetDeadline(5s))).ok());
+}
+
+TEST_F(ReopenedHeadTest, SegmentAfterAnAnsweredWriteOfTheHeadNeedsNoFenceRead) {
+  server_.SetFaults({{.key_prefix = GetFenceKey(kLog), .read_error = 1}});
+  EXPECT_TRUE(WaitUntilEffective(Append()).ok());
+}
+
+// Expected to fail: the writer cannot know of a copy that a proxy has sent. See
+// journal/bugs/known_4_store_turns_unsafe.md.
+TEST_F(ReopenedHeadTest, KnownBugProxyRepeatsAnAnsweredWriteOfTheHead) {
+  SealAndReopen();
   const bool is_acknowledged = WaitUntilEffective(Append()).ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_acknowledged), "is_acknowledged");
 }

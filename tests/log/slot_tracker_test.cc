@@ -20,9 +20,16 @@ class SlotTrackerTest : public testing::Test {
     ASSERT_EQ(tracker_.effective_position(), 1);
   }
 
+  void RecordOpenLog(const SlotTracker::Round& round) {
+    tracker_.RecordOpenHead(round.number, TimePoint());
+    if (round.reads_fence) {
+      tracker_.RecordAbsentFence(round.number);
+    }
+  }
+
   SlotTracker::Round StartRoundWithOpenHead() {
     SlotTracker::Round round = tracker_.StartRound();
-    tracker_.RecordOpenHead(round.number, TimePoint());
+    RecordOpenLog(round);
     tracker_.Advance();
     return round;
   }
@@ -35,7 +42,7 @@ class SlotTrackerTest : public testing::Test {
   // Answers a round that reads only the head.
   void ConfirmConclusions() {
     const SlotTracker::Round round = tracker_.StartRound(/*serves_reads=*/false);
-    tracker_.RecordOpenHead(round.number, TimePoint());
+    RecordOpenLog(round);
     tracker_.Advance();
   }
 
@@ -105,7 +112,7 @@ TEST_F(SlotTrackerTest, SegmentNeedsAHeadReadThatWasSentAfterItsProof) {
   const SlotTracker::Round earlier_round = tracker_.StartRound();
   tracker_.RecordProof(1);
   tracker_.Advance();
-  tracker_.RecordOpenHead(earlier_round.number, TimePoint());
+  RecordOpenLog(earlier_round);
   tracker_.Advance();
   EXPECT_EQ(tracker_.effective_position(), 1);
   EXPECT_TRUE(tracker_.HasUnconfirmedSegment());

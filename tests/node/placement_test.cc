@@ -247,8 +247,14 @@ TEST_F(PlacementTest, BusyLogsMergeAndReadersLearnTheRoutesByGossip) {
   const BackgroundLoad other_load(second_, "b");
   cluster_.scheduler().RunFor(PlacementTuning().min_uncongested_duration - 1s);
   EXPECT_EQ(ListLed(first_).size() * ListLed(second_).size(), 1);
-  cluster_.scheduler().RunFor(16s);
-  EXPECT_EQ(ListLed(first_).size() * ListLed(second_).size(), 0);
+  // The random delay starts once the load has been steady for `min_uncongested_duration`.
+  const auto is_merged = [&] { return ListLed(first_).empty() || ListLed(second_).empty(); };
+  const TimePoint deadline = cluster_.runtime().GetTime() + 10s + PlacementTuning().max_merge_delay;
+  while (!is_merged() && cluster_.runtime().GetTime() < deadline) {
+    cluster_.scheduler().RunFor(250ms);
+  }
+  EXPECT_TRUE(is_merged());
+  cluster_.scheduler().RunFor(3s);
   EXPECT_EQ(cluster_.GetCounters()["log.seals_created"], 0);
   EXPECT_LT(std::max(load.max_latency(), other_load.max_latency()), 1s);
   const uint64_t lookup_count = cluster_.GetCounters()["node.binding_lookups"];

@@ -22,9 +22,13 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using WriteOutcome = ZonalLog::WriteOutcome;
 
+// Its nodes need only two zonal buckets, unless a test says otherwise.
 class ZonalTest : public testing::Test {
  protected:
-  ZonalTest() { cluster_.EnableZonalLogs(); }
+  ZonalTest() {
+    cluster_.default_config().options.allows_zonal_fallback = false;
+    cluster_.EnableZonalLogs();
+  }
 
   ModelServer& GetBucket(size_t index) { return cluster_.zonal_buckets().server(index); }
   void CutOff(size_t index, std::vector<StoreMethod> methods = {kPut, kDelete, kGet, kList}) {
@@ -36,8 +40,9 @@ class ZonalTest : public testing::Test {
   TimePoint GetDeadline() { return cluster_.runtime().GetTime() + 10min; }
   uint64_t GetCounter(const std::string& name) { return cluster_.GetCounters().at(name); }
 
+  // That is the default of a node.
   sim::SimNode& StartNodeWithFallback(const std::string& server_id) {
-    cluster_.default_config().options.allows_zonal_fallback = true;
+    cluster_.default_config().options.allows_zonal_fallback = NodeOptions().allows_zonal_fallback;
     sim::SimNode& node = cluster_.StartNode(server_id);
     cluster_.default_config().options.allows_zonal_fallback = false;
     return node;
@@ -259,6 +264,76 @@ TEST_F(ZonalTest, LeaderUsesTheStandardBucketWhileTwoBucketsAreDown) {
   EXPECT_EQ(Fetch(second, "b"), "standard");
 }
 
+TEST_F(ZonalTest, DefaultLogSurvivesABucketThatLosesItsSegmentsAndKeepsServing) {
+  for (const bool has_third_copy : {false, true}) {
+    const std::string name = has_third_copy ? "three" : "two";
+    sim::SimNode& first = StartNodeWithFallback("first " + name);
+    EXPECT_THAT(Publish(first, name, "earlier"), IsCommitted());
+    const std::string directory = "logs/" + GetLog(first).ToString() + "/0";
+    if (has_third_copy) {
+      cluster_.server().SetFaults(
+          {{.key_prefix = directory, .methods = {kPut}, .error_before_apply = 1}});
+    } else {
+      CutOff(2, {kPut});
+    }
+    EXPECT_THAT(Publish(first, name, "part"), IsCommitted());
+    cluster_.CrashNode(first);
+    RunFor(2s);
+    cluster_.server().SetFaults({});
+    GetBucket(2).SetFaults({});
+    for (const std::string& key : GetBucket(0).objects().ListKeys()) {
+      if (key.contains(directory)) {
+        ASSERT_TRUE(GetBucket(0).objects().Delete(key).ok());
+      }
+    }
+    sim::SimNode& second = cluster_.StartNode("second " + name);
+    EXPECT_THAT(Publish(second, name, "next"), IsCommitted());
+    EXPECT_THAT(ListNames(second, name), ElementsAre("earlier", "next", "part"));
+    EXPECT_EQ(Check(second).problem_count, 0);
+    cluster_.CloseNode(second);
+  }
+}
+
+class RejectedZonalWriteTest : public ZonalTest {
+ protected:
+  void ExpectEarlyStoreError(sim::SimNode& node, const std::string& message) {
+    const TimePoint start_time = cluster_.runtime().GetTime();
+    const Outcome outcome =
+        Commit(node, {.mutations = {CreatePut(node, "table", "b")}, .timeout = 60s});
+    EXPECT_EQ(outcome.kind, OutcomeKind::kUnresolved);
+    EXPECT_EQ(outcome.reason, Reason::kStoreError);
+    EXPECT_THAT(outcome.message, HasSubstr(message));
+    EXPECT_LT(cluster_.runtime().GetTime() - start_time, 12s);
+  }
+};
+
+TEST_F(RejectedZonalWriteTest, PublishEndsEarlyIfAllZonalBucketsFailForGood) {
+  sim::SimNode& node = StartNodeWithFallback("first");
+  EXPECT_THAT(Publish(node, "table", "a"), IsCommitted());
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    GetBucket(index).DropObjects();
+  }
+  ExpectEarlyStoreError(node, "has lost its objects");
+}
+
+TEST_F(RejectedZonalWriteTest, PublishWithoutFallbackEndsEarlyIfTwoBucketsFailForGood) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  EXPECT_THAT(Publish(node, "table", "a"), IsCommitted());
+  GetBucket(0).DropObjects();
+  GetBucket(1).DropObjects();
+  ExpectEarlyStoreError(node, "has lost its objects");
+}
+
+TEST_F(RejectedZonalWriteTest, PublishEndsEarlyIfItsFallbackIsRejected) {
+  sim::SimNode& node = StartNodeWithFallback("first");
+  EXPECT_THAT(Publish(node, "table", "a"), IsCommitted());
+  CutOff(0);
+  node.store().SetWriteError({StatusCode::kMisconfigured, "400 InvalidArgument"});
+  ExpectEarlyStoreError(node, "400 InvalidArgument");
+  node.store().SetWriteError({});
+  EXPECT_THAT(Publish(node, "table", "c"), IsCommitted());
+}
+
 TEST_F(ZonalTest, PartsLeaveTheBucketsAfterZonalLogsAreDisabled) {
   sim::SimNode& node = cluster_.StartNode("first");
   EXPECT_THAT(Publish(node, "table", "a", "survivor"), IsCommitted());
@@ -383,6 +458,31 @@ TEST_P(LostQuorumTest, RepairKeepsWhatTheThirdBucketHoldsAndListsTheLoss) {
   EXPECT_EQ(Check(second).problem_count, 0);
 }
 
+TEST_P(LostQuorumTest, DefaultLogLosesNoCommit) {
+  sim::SimNode& first = StartNodeWithFallback("first");
+  EXPECT_THAT(Publish(first, "table", "a"), IsCommitted());
+  CutOff(2, {kPut});
+  EXPECT_THAT(Publish(first, "table", "b", "not in the third bucket"), IsCommitted());
+  GetBucket(2).SetFaults({});
+  cluster_.server().SetFaults({{.key_prefix = "logs/" + GetLog(first).ToString() + "/0",
+                                .methods = {kPut},
+                                .error_before_apply = 1}});
+  EXPECT_THAT(Publish(first, "table", "c", "not in the standard bucket"), IsCommitted());
+  cluster_.CrashNode(first);
+  RunFor(2s);
+  cluster_.server().SetFaults({});
+  sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
+  LoseTwoBuckets(admin);
+  ForgetTwoBuckets(admin);
+  const Result<RepairReport> report = Repair(admin, /*discards_lost=*/true);
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_THAT(report->remaining_problems, testing::IsEmpty());
+  sim::SimNode& second = cluster_.StartNode("second");
+  EXPECT_THAT(ListNames(second, "table"), ElementsAre("a", "b", "c"));
+  EXPECT_EQ(Fetch(second, "b"), "not in the third bucket");
+  EXPECT_EQ(Fetch(second, "c"), "not in the standard bucket");
+}
+
 TEST_P(LostQuorumTest, RepairListsTheLostEndAfterAnEarlierGap) {
   cluster_.default_config().tuning.leader.adoption_checkpoint_delay = 60min;
   sim::SimNode& node = cluster_.StartNode("first");
@@ -487,7 +587,8 @@ TEST_F(UnreachableQuorumTest, PausedLeaderCommitsNothingInAbandonedBuckets) {
   ForgetTwoBuckets(admin);
   ASSERT_TRUE(Repair(admin, /*discards_lost=*/true).ok());
   cluster_.zonal_buckets().SetFaults({});
-  cluster_.server().SetFaults({{.key_prefix = GetHeadKey(log), .read_error = 1}});
+  cluster_.server().SetFaults({{.key_prefix = GetHeadKey(log), .read_error = 1},
+                               {.key_prefix = GetFenceKey(log), .read_error = 1}});
   node.runtime().Resume();
   EXPECT_EQ(Commit(node, {.mutations = {CreatePut(node, "table", "b")}, .timeout = 1s}).kind,
             OutcomeKind::kUnresolved);
@@ -510,7 +611,8 @@ TEST_F(UnreachableQuorumTest, EarlierBatchIsNotAcknowledgedAfterTheRepair) {
   ForgetTwoBuckets(admin);
   ASSERT_TRUE(Repair(admin, /*discards_lost=*/true).ok());
   cluster_.zonal_buckets().SetFaults({});
-  cluster_.server().SetFaults({{.key_prefix = GetHeadKey(log), .read_error = 1}});
+  cluster_.server().SetFaults({{.key_prefix = GetHeadKey(log), .read_error = 1},
+                               {.key_prefix = GetFenceKey(log), .read_error = 1}});
   node.runtime().Resume();
   EXPECT_EQ(node.Run(outcome.Take())->kind, OutcomeKind::kUnresolved);
 }
@@ -654,7 +756,7 @@ class RestoredZonalWriterTest : public ZonalTest {
   sim::SimNode& node_ = cluster_.StartNode("first");
   ZonalStore& store_ = *GetZonalStore(node_.pool());
   const LogId log_ = CreateLogId(uint64_t{1} << 60, 1);
-  const ZonalLog::Fallback fallback_{NodeOptions().allows_zonal_fallback, 2s};
+  const ZonalLog::Fallback fallback_{/*is_allowed=*/false, 2s};
   ZonalLog first_life_{store_.standard(), **store_.GetSet(1), log_, fallback_};
   ZonalLog second_life_{store_.standard(), **store_.GetSet(1), log_, fallback_};
 };
@@ -919,7 +1021,8 @@ TEST_F(PausedMachineTest, ReaderDoesNotCountAnEmptiedBucket) {
   EXPECT_EQ(node_.Run(object.Take()).status().message(), "");
 }
 
-// Nothing shows that the first bucket has lost a copy, since it still has its identity.
+// Without `zonal-fallback`, nothing shows that the first bucket has lost a copy, since it still has
+// its identity.
 TEST_F(PausedMachineTest, KnownBugSegmentIsLostIfOneOfItsTwoCopiesIsDeleted) {
   AcknowledgeSegmentInTwoBuckets();
   GetBucket(2).SetFaults({});

@@ -34,7 +34,7 @@ findings = []
 with LogDeployment() as deployment:
     deployment.start_node("creator")
     deployment.run_checked_command("zonal", "enable", *ZONAL_BUCKETS)
-    node = deployment.start_node("server", *([] if IS_CONTROL else ["--zonal-fallback"]))
+    node = deployment.start_node("server", *["--zonal-fallback=false"] * IS_CONTROL)
     for index in range(PART_COUNT):
         status, outcome = publish_part(node, "table", f"part_{index}", b"content")
         require_setup(status == 200, f"a publish got {status}: {outcome}")
