@@ -9,6 +9,7 @@
 #include "duckdb/storage/storage_extension.hpp"
 #include "extensions/duckdb/commit_statement.h"
 #include "extensions/duckdb/connection_state.h"
+#include "extensions/duckdb/join_filters.h"
 #include "extensions/duckdb/part_file_system.h"
 #include "extensions/duckdb/sql_functions.h"
 #include "extensions/duckdb/transaction_manager.h"
@@ -54,6 +55,8 @@ void RegisterExtension(ExtensionLoader& loader) {
   instance.config.storage_extensions[kCatalogType] = std::move(storage);
   instance.config.optimizer_extensions.emplace_back().optimize_function = PrefixPoolUrl;
   instance.config.optimizer_extensions.emplace_back().optimize_function = ReplaceCommitOperator;
+  instance.config.optimizer_extensions.emplace_back().optimize_function =
+      RemoveJoinFiltersBelowLimits;
   instance.GetFileSystem().RegisterSubSystem(CreatePartFileSystem());
   RegisterConnectionStates(instance);
   RegisterSqlFunctions(loader);

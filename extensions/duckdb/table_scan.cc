@@ -222,7 +222,7 @@ TableFunction BindTableScan(ClientContext& context, ScanSource source,
                             unique_ptr<FunctionData>& bind_data) {
   source.definition->CheckUsable();
   TableFunction scan = GetParquetScan(context);
-  scan.name = "deed_scan";
+  scan.name = kScanFunctionName;
   scan.function_info = make_shared_ptr<ScanInfo>(std::move(source));
   scan.get_multi_file_reader = [](const TableFunction& function) -> unique_ptr<MultiFileReader> {
     return make_uniq<PartFileReader>(function.function_info);

@@ -10,6 +10,8 @@
 
 namespace duckdb::deedstore {
 
+inline constexpr const char* kScanFunctionName = "deed_scan";
+
 struct ScanSource {
   Pool* pool;
   std::string namespace_name;

@@ -61,6 +61,22 @@ def test_statements_keep_the_rows(attach, name):
         compare_results(process, sql)
 
 
+@pytest.mark.parametrize(
+    ("subquery", "expected_count"),
+    [
+        ("FROM t LIMIT 100", 10),
+        ("FROM t ORDER BY id LIMIT 100", 10),
+        ("SELECT DISTINCT ON (id // 20) * FROM t ORDER BY id // 20, id", 0),
+    ],
+)
+def test_join_filters_no_rows_below_a_limit(attach, subquery, expected_count):
+    process = attach()
+    process.run_sql("CREATE TABLE t AS SELECT range id, range % 10 customer FROM range(100000)")
+    process.run_sql("CREATE TABLE customers AS SELECT 7::BIGINT customer; SET threads = 1")
+    query = f"SELECT count(sample) FROM ({subquery}) sample JOIN customers USING (customer)"
+    assert process.run_sql(query) == [[expected_count]]
+
+
 def test_distinct_from_within_or_selects_null(attach):
     process = attach()
     process.run_sql("CREATE TABLE t AS FROM (VALUES (5), (NULL)) r(v)")
