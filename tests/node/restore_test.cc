@@ -737,6 +737,32 @@ TEST_F(RestoreTest, RestoreFailsOnceAnotherStateHasAddedItsOwnParts) {
   EXPECT_THAT(ListNames(GetNode(), "copy"), SizeIs(1001));
 }
 
+TEST_F(RestoreTest, RunThatRegistersLaterRefusesTheTransactionOfALoadedRecord) {
+  RestoreRequest request = FillAndDrop(1);
+  request.is_dry_run = true;
+  const RestoreReport point = Restore(request)->report;
+  request.is_dry_run = false;
+  RestoreRequest other_request = request;
+  other_request.prefix = "p";
+  RestoreRecord record(GetNode().runtime(), GetNode().core(), request);
+  RestoreRecord other_record(GetNode().runtime(), GetNode().core(), other_request);
+  const auto load_record = [&](RestoreRecord& loaded) {
+    ASSERT_TRUE(GetNode().Run(loaded.Load()).ok());
+    ASSERT_TRUE(GetNode().Run(loaded.SelectRun(point, {})).ok());
+  };
+  const auto commit_progress = [&] {
+    return Commit(GetNode(), {record.CreateMutations({}, /*is_last=*/true, 0)});
+  };
+  load_record(record);
+  CommitMutations(record.CreateRegistration());
+  load_record(record);
+  load_record(other_record);
+  CommitMutations(other_record.CreateRegistration());
+  EXPECT_THAT(commit_progress(), IsRefused(Reason::kVersionMismatch));
+  load_record(record);
+  EXPECT_THAT(commit_progress(), IsCommitted());
+}
+
 TEST_F(RestoreTest, CallContinuesWithItsSelectorAndRepeatsAnyRequest) {
   RestoreRequest request = FillAndDrop(3500);
   request.call_id = GetNode().core().CreateOperationId();
@@ -1093,8 +1119,7 @@ TEST_F(SplitRestoreTest, ARevisionIsThatOfADropOnlyInAllShards) {
   }
 }
 
-// The parameter is the prefix of the second request. With another one, that request has a run of
-// its own, of which the first learns only through the guard (S90).
+// The parameter is the prefix of the second request. With another one, it has a run of its own.
 class ConcurrentRestoreTest : public SplitRestoreTest,
                               public testing::WithParamInterface<const char*> {};
 
