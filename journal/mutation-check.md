@@ -247,3 +247,16 @@ The mutants of the claim lease and of S139 went with [that code](bugs/known_k13_
 
 `writer_passes_queued_reader`, `names_wait_for_bulk_lock` and `try_waits_in_earlier_shard` name unit tests, because a deadlock ends at the deadline of its tries, which no oracle counts as a failure.
 `snapshot_positions_not_compared` does too, because no scenario has a transaction with two snapshots.
+
+## The run on 0.6.0
+
+All 363 mutants of 6b1a7d9c ran in one call, with at most 1,500 seeds each, after `require_ignores_version` had been repaired, since it did not compile. A check of the simulator caught 314, a unit test 39, and 2 crashed. Eight survived:
+
+| Mutant | Result |
+|---|---|
+| `retention_ignores_clock_jump`, `copy_without_pin`, `delta_without_drop` | Caught by seeds 4,770, 3,477 and 21,986, which are within the default limit. |
+| `own_slot_not_checked` | The resolver of a failed write found the foreign segment first. The test now delays that write instead. |
+| `restore_checks_its_target_once` | A newer check refused the same restore. The test now requires the error of S102. |
+| `restore_ignores_its_guard` | Its test passed without the guard. A new one tests the record directly. |
+| `copy_does_not_raise_index` | It now names a unit test. The simulator did not catch it in 1,500 seeds of `--engine`. |
+| `trace_ignores_decided_transfer` | It survived 1,500 seeds of `--transfers`, although seed 260 caught it at 0.5.0. |
