@@ -113,7 +113,7 @@ Task<Result<Batch>> AssembleState(const Destination& destination, const Namespac
     DEED_CO_RETURN_IF_ERROR(co_await CheckSnapshotOfPlan(destination.pool(), plan, assembly_name));
   }
   for (Batch& batch : CreateChanges(plan, assembly_name, limits)) {
-    DEED_CO_RETURN_IF_ERROR(co_await destination.CommitFenced(std::move(batch.mutations)));
+    DEED_CO_RETURN_IF_ERROR(co_await CommitInSteps(destination, std::move(batch.mutations)));
   }
   swap.mutations.emplace_back(Snapshot{assembly_name, plan.namespace_name});
   co_return swap;
@@ -181,6 +181,16 @@ bool IsSingleStep(const Batch& batch) {
   });
 }
 
+Task<Status> RewriteVersionRecords(const Destination& destination,
+                                   const std::vector<const NamespacePlan*>& plans) {
+  for (const NamespacePlan* plan : plans) {
+    if (!plan->has_import_markers) {
+      DEED_CO_RETURN_IF_ERROR(co_await RewriteVersionRecord(destination, *plan));
+    }
+  }
+  co_return Status();
+}
+
 Task<Status> CommitSwitch(const Destination& destination, Batch batch) {
   for (const NamespacePlan* plan : batch.plans) {
     DEED_CO_RETURN_IF_ERROR(co_await CheckPlanIsCurrent(destination.pool(), *plan));
@@ -196,13 +206,36 @@ Task<Status> CommitSwitch(const Destination& destination, Batch batch) {
   DEED_CO_ASSIGN_OR_RETURN(
       const bool has_planned_id,
       co_await CommitSwitchMutations(destination, std::move(batch.mutations), operation_id));
-  for (const NamespacePlan* plan : batch.plans) {
-    if (!has_planned_id && !plan->has_import_markers) {
-      DEED_CO_RETURN_IF_ERROR(co_await RewriteVersionRecord(destination, *plan));
-    }
+  if (!has_planned_id) {
+    DEED_CO_RETURN_IF_ERROR(co_await RewriteVersionRecords(destination, batch.plans));
   }
   destination.pool().runtime().Count<"backup.committed_switches">();
   co_return Status();
+}
+
+Task<Status> CommitStoredSwitches(const Destination& destination, std::vector<Batch> batches,
+                                  Put report, size_t concurrency) {
+  Runtime& runtime = destination.pool().runtime();
+  const auto store_switch = [&](size_t index) {
+    return StorePendingSwitch(destination, index, batches[index].mutations);
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunParallelJobs(runtime, batches.size(), concurrency, store_switch));
+  DEED_CO_RETURN_IF_ERROR(co_await EnablePendingSwitches(destination, std::move(report)));
+  std::vector<const NamespacePlan*> oversized_plans;  // Their switches stay pending.
+  const auto commit_switch = [&](size_t index) -> Task<Status> {
+    const std::vector<const NamespacePlan*> plans = batches[index].plans;
+    const Status status = co_await CommitSwitch(destination, std::move(batches[index]));
+    if (status.GetDetail<OversizedSwitch>() == nullptr) {
+      co_return status;
+    }
+    oversized_plans.insert(oversized_plans.end(), plans.begin(), plans.end());
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunParallelJobs(runtime, batches.size(), concurrency, commit_switch));
+  DEED_CO_RETURN_IF_ERROR(co_await CompletePendingSwitches(destination));
+  co_return co_await RewriteVersionRecords(destination, oversized_plans);
 }
 
 }  // namespace
@@ -228,23 +261,16 @@ Task<Status> SwitchNamespaces(const Destination& destination,
   DEED_CO_ASSIGN_OR_RETURN(Put report_put,
                            co_await destination.CreateSwitchedReport(std::move(report)));
   DEED_CHECK(!batches.empty());
-  const bool is_atomic = batches.size() == 1 && IsSingleStep(batches.front());
-  if (is_atomic) {
-    batches.front().mutations.emplace_back(std::move(report_put));
-  } else {
-    const auto store_switch = [&](size_t index) {
-      return StorePendingSwitch(destination, index, batches[index].mutations);
-    };
-    DEED_CO_RETURN_IF_ERROR(
-        co_await RunParallelJobs(runtime, batches.size(), concurrency, store_switch));
-    DEED_CO_RETURN_IF_ERROR(co_await EnablePendingSwitches(destination, std::move(report_put)));
+  if (batches.size() == 1 && IsSingleStep(batches.front())) {
+    Batch batch = batches.front();
+    batch.mutations.emplace_back(report_put);
+    const Status status = co_await CommitSwitch(destination, std::move(batch));
+    if (status.GetDetail<OversizedSwitch>() == nullptr) {
+      co_return status;
+    }
   }
-  const auto commit_switch = [&](size_t index) {
-    return CommitSwitch(destination, std::move(batches[index]));
-  };
-  DEED_CO_RETURN_IF_ERROR(
-      co_await RunParallelJobs(runtime, batches.size(), concurrency, commit_switch));
-  co_return is_atomic ? Status() : co_await CompletePendingSwitches(destination);
+  co_return co_await CommitStoredSwitches(destination, std::move(batches), std::move(report_put),
+                                          concurrency);
 }
 
 }  // namespace deed

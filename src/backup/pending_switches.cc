@@ -1,5 +1,6 @@
 #include "backup/pending_switches.h"
 
+#include <map>
 #include <set>
 #include <string>
 #include <utility>
@@ -93,6 +94,57 @@ Task<Status> RetainRemovedParts(const Destination& destination,
   co_return Status();
 }
 
+// Appends the removal of the record to `mutations`.
+Task<Result<Put>> CreateSwitchRecord(const Destination& destination, std::string name,
+                                     std::vector<Mutation>& mutations) {
+  mutations.emplace_back(Remove{kBackupNamespace, name});
+  Json entries = Json::array();
+  entries.push_back(EncodeMutation(Require{kBackupNamespace, kEnablingName}));
+  for (const Mutation& mutation : mutations) {
+    entries.push_back(EncodeMutation(mutation));
+  }
+  std::string text = FormatJson({{"mutations", std::move(entries)}});
+  co_return co_await destination.CreateRecord(name, kTransactionPath, std::move(text));
+}
+
+// Omits the guards and the removal of the record. Requires that `mutations` have no snapshot.
+std::map<std::string, std::vector<Mutation>> GroupByNamespace(std::vector<Mutation> mutations) {
+  std::map<std::string, std::vector<Mutation>> groups;
+  for (Mutation& mutation : mutations) {
+    const auto* clone = std::get_if<Clone>(&mutation);
+    const std::string name =
+        clone != nullptr && !clone->to_namespace.empty()
+            ? clone->to_namespace
+            : std::visit([](const auto& other) { return other.namespace_name; }, mutation);
+    if (name != kBackupNamespace && !std::holds_alternative<Require>(mutation)) {
+      groups[name].push_back(std::move(mutation));
+    }
+  }
+  return groups;
+}
+
+// S103. Replaces the stored transaction `name`, which has `mutations`, by one for each of its
+// namespaces. For a single namespace, that one swaps in an assembled state. Returns their names.
+Task<Result<std::vector<std::string>>> DividePendingSwitch(const Destination& destination,
+                                                           std::string name,
+                                                           std::vector<Mutation> mutations) {
+  destination.pool().runtime().Count<"backup.divided_switches">();
+  std::map<std::string, std::vector<Mutation>> groups = GroupByNamespace(std::move(mutations));
+  std::vector<std::string> names;
+  std::vector<Mutation> replacement{Remove{kBackupNamespace, name}};
+  for (auto& [namespace_name, group] : groups) {
+    if (groups.size() == 1) {
+      DEED_CO_ASSIGN_OR_RETURN(
+          group, co_await AssembleSwitch(destination, namespace_name, std::move(group)));
+    }
+    names.push_back(fmt::format("{}-{}", name, names.size()));
+    DEED_CO_ASSIGN_OR_RETURN(replacement.emplace_back(),
+                             co_await CreateSwitchRecord(destination, names.back(), group));
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await destination.CommitFenced(std::move(replacement)));
+  co_return names;
+}
+
 Task<Status> CommitPendingSwitch(const Destination& destination, const std::string& name) {
   const NodeClient& pool = destination.pool();
   DEED_CO_ASSIGN_OR_RETURN(const std::string text,
@@ -109,8 +161,15 @@ Task<Status> CommitPendingSwitch(const Destination& destination, const std::stri
   DEED_CO_RETURN_IF_ERROR(co_await RetainRemovedParts(destination, mutations));
   pool.runtime().Count<"backup.replayed_switches">();
   const Status status =
-      (co_await CommitSwitchMutations(destination, std::move(mutations), pool.CreateOperationId()))
-          .status();
+      (co_await CommitSwitchMutations(destination, mutations, pool.CreateOperationId())).status();
+  if (status.GetDetail<OversizedSwitch>() != nullptr) {
+    DEED_CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                             co_await DividePendingSwitch(destination, name, std::move(mutations)));
+    for (const std::string& divided_name : names) {
+      DEED_CO_RETURN_IF_ERROR(co_await CommitPendingSwitch(destination, divided_name));
+    }
+    co_return Status();
+  }
   if (status.code() != StatusCode::kPreconditionFailed) {
     co_return status;
   }
@@ -131,15 +190,8 @@ size_t CountStoredBytes(const Mutation& mutation) {
 Task<Status> StorePendingSwitch(const Destination& destination, size_t index,
                                 std::vector<Mutation>& mutations) {
   const std::string name = kTransactionPrefix + std::to_string(index);
-  mutations.emplace_back(Remove{kBackupNamespace, name});
-  Json entries = Json::array();
-  entries.push_back(EncodeMutation(Require{kBackupNamespace, kEnablingName}));
-  for (const Mutation& mutation : mutations) {
-    entries.push_back(EncodeMutation(mutation));
-  }
-  std::string text = FormatJson({{"mutations", std::move(entries)}});
-  DEED_CO_ASSIGN_OR_RETURN(
-      const Put put, co_await destination.CreateRecord(name, kTransactionPath, std::move(text)));
+  DEED_CO_ASSIGN_OR_RETURN(const Put put,
+                           co_await CreateSwitchRecord(destination, name, mutations));
   co_return co_await destination.CommitFenced({put});
 }
 

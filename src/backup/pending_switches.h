@@ -39,7 +39,8 @@ struct SourceUpdateInProgress {};
 // update at `revision`, which is one of its kBackupNamespace.
 Task<Status> CheckNoPendingSwitch(const NodeClient& source, const std::string& revision);
 
-// Commits the stored transactions, and removes the obsolete ones. If another is refused, it fails
+// Commits the stored transactions, and removes the obsolete ones. It divides those that need too
+// much memory. If another is refused, it fails
 // with kPreconditionFailed and keeps that one.
 Task<Status> CompletePendingSwitches(const Destination& destination);
 

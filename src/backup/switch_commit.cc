@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <utility>
 #include <variant>
 
 #include "backup/parallel_jobs.h"
 #include "backup/part_staging.h"
 #include "base/errors.h"
+#include "base/names.h"
 #include "routing/writes/operation_validation.h"
 #include "runtime/backoff.h"
 
@@ -25,8 +27,8 @@ struct CopiedPart {
   uint64_t manifest_bytes = 0;
 };
 
-// The manifests of a snapshot are valid, so this reason stands for the leader's memory limit.
-bool IsSnapshotTooLarge(const Outcome& outcome) {
+// The manifests of stored parts are valid, so this reason stands for the leader's memory limit.
+bool NeedsTooMuchMemory(const Outcome& outcome) {
   return outcome.reason == Reason::kInvalidManifest;
 }
 
@@ -129,9 +131,25 @@ Task<Status> AppendTransfer(const Destination& destination, const Snapshot& snap
 
 }  // namespace
 
+Task<Status> CommitInSteps(const Destination& destination, std::vector<Mutation> mutations) {
+  auto step_size = std::ssize(mutations);
+  for (auto next = mutations.begin(); next != mutations.end();) {
+    step_size = std::min(step_size, mutations.end() - next);
+    DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                             co_await destination.TryCommitFenced({next, next + step_size}));
+    if (NeedsTooMuchMemory(outcome) && step_size > 1) {
+      step_size /= 2;
+      continue;
+    }
+    DEED_CO_RETURN_IF_ERROR(RequireCommitted(outcome));
+    next += step_size;
+  }
+  co_return Status();
+}
+
 Task<Status> CopyNamespace(const Destination& destination, Snapshot snapshot) {
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await destination.TryCommitFenced({snapshot}));
-  if (!IsSnapshotTooLarge(outcome)) {
+  if (!NeedsTooMuchMemory(outcome)) {
     co_return RequireCommitted(outcome);
   }
   const NodeClient& pool = destination.pool();
@@ -160,11 +178,60 @@ Task<Status> CopyNamespace(const Destination& destination, Snapshot snapshot) {
     manifest_bytes += part.manifest_bytes;
     if (clones.size() == kMaxClonesPerCopyStep || manifest_bytes >= kMaxManifestBytesPerCopyStep ||
         &part == &parts.back()) {
-      DEED_CO_RETURN_IF_ERROR(co_await destination.CommitFenced(std::exchange(clones, {})));
+      DEED_CO_RETURN_IF_ERROR(co_await CommitInSteps(destination, std::exchange(clones, {})));
       manifest_bytes = 0;
     }
   }
   co_return Status();
+}
+
+Task<Result<std::vector<Mutation>>> AssembleSwitch(const Destination& destination,
+                                                   std::string namespace_name,
+                                                   std::vector<Mutation> mutations) {
+  const NodeClient& pool = destination.pool();
+  pool.runtime().Count<"backup.assembled_oversized_switches">();
+  if (const std::optional<DeleteNamespace> deletion = TakeMutation<DeleteNamespace>(mutations)) {
+    co_return std::vector<Mutation>{CreateOwnPartsDrop(namespace_name), *deletion};
+  }
+  std::vector<Mutation> swap;
+  if (const std::optional<SetProperties> set = TakeMutation<SetProperties>(mutations)) {
+    swap.emplace_back(*set);
+  }
+  std::set<std::string> own_names;
+  DEED_CO_RETURN_IF_ERROR(co_await pool.VisitParts(namespace_name, {}, [&](const PartInfo& info) {
+    own_names.insert(info.name);
+    return CheckBackupOwner(info);
+  }));
+  const std::string assembly_name = GetAssemblyNamespace(namespace_name);
+  DEED_CO_RETURN_IF_ERROR(co_await destination.ClearAssembly(assembly_name));
+  if (!own_names.empty()) {
+    swap.emplace_back(CreateOwnPartsDrop(namespace_name));
+    DEED_CO_RETURN_IF_ERROR(co_await CopyNamespace(destination, {namespace_name, assembly_name}));
+    // The copy of another writer's part would count as one of the backup.
+    DEED_CO_RETURN_IF_ERROR(co_await pool.VisitParts(assembly_name, {}, [&](const PartInfo& info) {
+      return own_names.contains(info.name)
+                 ? Status()
+                 : MakeError(StatusCode::kPreconditionFailed,
+                             "another writer has added part {} to namespace {}",
+                             QuoteText(info.name), QuoteText(namespace_name));
+    }));
+  }
+  for (Mutation& mutation : mutations) {
+    if (auto* clone = std::get_if<Clone>(&mutation)) {
+      clone->to_namespace = assembly_name;
+    } else if (auto* remove = std::get_if<Remove>(&mutation)) {
+      *remove = {assembly_name, remove->name, std::nullopt, /*ignore_missing=*/true};
+    } else {
+      co_return MakeError(StatusCode::kCorrupt, "the switch of namespace {} has an unexpected drop",
+                          QuoteText(namespace_name));
+    }
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await CommitInSteps(destination, std::move(mutations)));
+  DEED_CO_ASSIGN_OR_RETURN(const auto part, co_await pool.FindFirstPart(assembly_name, {}));
+  if (part) {
+    swap.emplace_back(Snapshot{assembly_name, namespace_name});
+  }
+  co_return swap;
 }
 
 Task<Result<bool>> CommitSwitchMutations(const Destination& destination,
@@ -173,7 +240,15 @@ Task<Result<bool>> CommitSwitchMutations(const Destination& destination,
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
                            co_await CommitAfterJoins(destination, mutations, operation_id));
   const std::optional<Snapshot> snapshot = TakeMutation<Snapshot>(mutations);
-  if (!snapshot || !IsSnapshotTooLarge(outcome)) {
+  const auto changes_part = [](const Mutation& mutation) {
+    const auto* remove = std::get_if<Remove>(&mutation);
+    return std::holds_alternative<Clone>(mutation) ||
+           (remove != nullptr && remove->namespace_name != kBackupNamespace);
+  };
+  if (!snapshot && NeedsTooMuchMemory(outcome) && std::ranges::any_of(mutations, changes_part)) {
+    co_return RequireCommitted(outcome).WithDetail(OversizedSwitch{});
+  }
+  if (!snapshot || !NeedsTooMuchMemory(outcome)) {
     DEED_CO_RETURN_IF_ERROR(RequireCommitted(outcome));
     co_return outcome.operation_id == operation_id;
   }

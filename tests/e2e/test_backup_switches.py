@@ -79,6 +79,35 @@ def test_update_exceeds_the_snapshot_memory_of_its_leader(source, backup):
         node.publish("t", "after_recovery", {}).expect(200)  # The emptied table is not deleted.
 
 
+@pytest.mark.parametrize(("large_count", "small_count"), [(9, 0), (9, 1500), (11, 0)])
+def test_clones_exceed_the_memory_of_their_leader(source, backup, large_count, small_count):
+    """The update has one transaction, several, or an assembled state."""
+    writer = source.nodes[0]
+    publish_parts(writer, "a", {"moved": {"f": b"1"}})
+    publish_parts(writer, "t", {"kept": {"f": b"2"}, "removed": {}})
+    run_json(source, *backup.command)
+    writer.commit(
+        {"type": "rename", "namespace": "a", "name": "moved"}
+        | {"to_namespace": "t", "to_name": "moved"},
+        {"type": "remove", "namespace": "t", "name": "removed"},
+        *(
+            {"type": "put", "namespace": "a", "name": f"small_{row}", "empty": True}
+            for row in range(small_count)
+        ),
+    ).expect(200)
+    put = {"type": "put", "namespace": "t", "empty": True}
+    for batch in range(large_count):
+        put["attributes"] = {"columns": os.urandom(1500).hex()}
+        writer.commit(*(put | {"name": f"{batch}_{row}"} for row in range(1000))).expect(200)
+    with run_backup_node(backup, "small", "--memory-limit", "256MiB") as node:
+        lead_table(node)
+        run_json(source, *backup.command)
+        assert run_json(source, *backup.command)["copied_parts"] == 0
+        backup.run_deed("recover")
+    for namespace in ("a", "t"):
+        assert list_manifest_ids(backup, namespace) == list_manifest_ids(source, namespace)
+
+
 def test_kept_parts_exceed_the_clones_of_one_transaction(source, backup):
     writer = source.nodes[0]
     files = {"/".join([f"{index:04}" * 50] * 5): b"" for index in range(2000)}
