@@ -246,7 +246,7 @@ Most of the 31 mutants with a unit test had only their first 60 seeds at 5868c0e
 The mutants of the claim lease and of S139 went with [that code](bugs/known_k13_restored_witness_misses_reused_id.md). `keys_reserved_in_any_order` names a unit test, because no scenario compares the sequences of two shard keys.
 
 `writer_passes_queued_reader`, `names_wait_for_bulk_lock` and `try_waits_in_earlier_shard` name unit tests, because a deadlock ends at the deadline of its tries, which no oracle counts as a failure.
-`snapshot_positions_not_compared` does too, because no scenario has a transaction with two snapshots.
+`snapshot_positions_not_compared` does too, because no scenario has a transaction with two snapshots. `proven_parts_not_compared` would need a deposed leader and a deletion within one wait for a key.
 
 ## The run on 0.6.0
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <span>
 #include <utility>
 
@@ -74,9 +75,18 @@ Task<Status> CommitTry::LockShares(TimePoint deadline) {
   Backoff backoff(runtime_, 1ms, 20ms);
   std::optional<ShardId> conflict;
   int conflict_count = 0;
+  bool has_proven_contents = false;
   ordered_shards_.clear();
+  has_met_key_lock_ = false;
   do {
+    if (!has_proven_contents) {
+      read_pin_ = dependencies_.epochs.epoch();  // S17d: the reads follow the pin.
+    }
+    if (has_met_key_lock_ && !std::exchange(has_proven_contents, true)) {
+      DEED_CO_RETURN_IF_ERROR(co_await ProveContents(deadline));
+    }
     DEED_CO_ASSIGN_OR_RETURN(conflict, co_await LockOnce(deadline));
+    conflict = conflict ? conflict : FindUnprovenShare();
     if (!conflict) {
       co_return Status();
     }
@@ -101,11 +111,53 @@ Task<Status> CommitTry::LockShares(TimePoint deadline) {
                       QuoteText(FormatShardName(conflict->namespace_name())));
 }
 
-Task<Result<std::optional<ShardId>>> CommitTry::LockOnce(TimePoint deadline) {
-  // The abort of an earlier round may still be on its way, so each round has a new id.
+// The abort of an earlier round may still be on its way, so each round has a new id.
+void CommitTry::StartRound() {
   id_ = ParseBigEndian(ViewBytes(runtime_.GenerateBytes<8>())) | 1;
   home_->active_try_ids().insert(id_);
-  read_pin_ = dependencies_.epochs.epoch();  // S17d: the reads follow the pin.
+}
+
+Task<Status> CommitTry::ProveContents(TimePoint deadline) {
+  const auto has_contents = [](const ShardShare& share) {
+    return share.lock.mode() == pb::ShardRequest::NAMES && !share.lock.content_names().empty();
+  };
+  if (std::ranges::none_of(std::views::values(shares_), has_contents)) {
+    co_return Status();
+  }
+  runtime_.Count<"shard.proofs_before_keys">();
+  const auto prove = [&](const ShardId& shard, ShardShare& share) -> Task<Status> {
+    if (!has_contents(share)) {
+      co_return Status();
+    }
+    ShardShare reader{.generation = share.generation, .lock = share.lock};
+    reader.lock.set_key_mode(pb::ShardRequest::NO_KEYS);
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_locked,
+                             co_await LockShare(shard, reader, /*waits=*/false, deadline));
+    share.lock.set_skips_proof(is_locked);
+    share.proven_parts = std::move(reader.read_parts);
+    co_return Status();
+  };
+  StartRound();
+  const Status status = co_await VisitShares(runtime_, shares_, prove);
+  Abort();
+  co_return status;
+}
+
+std::optional<ShardId> CommitTry::FindUnprovenShare() {
+  const auto get_bytes = [](const PartPointer& part) { return part->bytes(); };
+  for (auto& [shard, share] : shares_) {
+    if (share.lock.skips_proof() &&
+        !std::ranges::equal(share.read_parts, share.proven_parts, {}, get_bytes, get_bytes)) {
+      runtime_.Count<"shard.outdated_proofs">();
+      share.lock.clear_skips_proof();
+      return shard;
+    }
+  }
+  return std::nullopt;
+}
+
+Task<Result<std::optional<ShardId>>> CommitTry::LockOnce(TimePoint deadline) {
+  StartRound();
   has_met_key_lock_ = false;
   DEED_CO_ASSIGN_OR_RETURN(std::optional<ShardId> conflict, co_await LockInOrder(deadline));
   if (conflict) {  // It may wait there only without other locks.
@@ -177,9 +229,7 @@ Task<Result<bool>> CommitTry::SendLock(const ShardId& shard, ShardShare& share, 
                              co_await dependencies_.caller.Call(request, deadline));
     if (reply.code() == pb::Reply::LOCK_CONFLICT) {
       has_met_shared_lock_ = has_met_shared_lock_ || !reply.shard().intents().empty();
-      has_met_key_lock_ =
-          has_met_key_lock_ || (reply.shard().is_key_conflict() &&
-                                share.lock.key_mode() == pb::ShardRequest::EXCLUSIVE_KEYS);
+      has_met_key_lock_ = has_met_key_lock_ || reply.shard().is_key_conflict();
       co_return false;
     }
     if (reply.code() != pb::Reply::OK) {

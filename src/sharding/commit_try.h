@@ -65,6 +65,13 @@ class CommitTry {
   // The same for the lock of `token`, or for a new one if that is 0.
   Task<Result<bool>> SendLock(const ShardId& shard, ShardShare& share, bool waits, uint64_t token,
                               TimePoint deadline);
+  // Starts a round of locks under a new id.
+  void StartRound();
+  // Reads the manifests that the try copies, under locks that it releases at once. A try that took
+  // their proofs with its key locks would delay the whole queue of those keys.
+  Task<Status> ProveContents(TimePoint deadline);
+  // Returns a shard whose lock has skipped the proof and has read other parts than the proven ones.
+  std::optional<ShardId> FindUnprovenShare();
   // Returns the first shard with a conflict, if there is one.
   Task<Result<std::optional<ShardId>>> LockOnce(TimePoint deadline);
   // The same for `ordered_shards_`, in each of which the try waits (S49).
@@ -83,7 +90,7 @@ class CommitTry {
   std::vector<ShardId> contacted_shards_;
   std::set<ShardId> ordered_shards_;  // Those of earlier conflicts, which the try locks first.
   bool has_met_shared_lock_ = false;
-  bool has_met_key_lock_ = false;  // With an exclusive one of its own, in the last round.
+  bool has_met_key_lock_ = false;  // In the last round.
   bool is_deferred_lock_refused_ = false;
   Epoch read_pin_ = 0;
   Epoch required_epoch_ = 0;

@@ -114,7 +114,10 @@ class Participant {
     if (is_reshard && step_.lock_token() == 0) {
       co_return co_await ServeQueuedReshardLock(token);
     }
-    DEED_CO_RETURN_IF_ERROR(co_await WaitForEarlierLocks(token));
+    DEED_CO_ASSIGN_OR_RETURN(const bool has_lock, co_await WaitForEarlierLocks(token));
+    if (!has_lock) {
+      co_return MakeConflictReply();
+    }
     if (control_.locks().Find(step_.try_id())->state == State::kQueued) {
       control_.locks().Find(step_.try_id())->state = State::kGranted;
     }
@@ -147,7 +150,7 @@ class Participant {
       shard_->MarkPartsShared();
     }
     // The later intent proves what the conditions need. References need a proof before it (S17d).
-    if (!reply.is_truncated() &&
+    if (!reply.is_truncated() && !lock_step_.skips_proof() &&
         (lock_step_.reads_all_contents() || !lock_step_.content_names().empty())) {
       DEED_CO_RETURN_IF_ERROR(co_await ProvePosition(GetCopiedPosition()));
     }
@@ -161,7 +164,7 @@ class Participant {
     if (!control_.IsSoleShard()) {  // That one has flushed while the new shards were placed.
       flush.Spawn(FlushBeforeReshard(runtime_, own_log_, shard_));
     }
-    DEED_CO_RETURN_IF_ERROR(co_await WaitForEarlierLocks(token));
+    DEED_CO_RETURN_IF_ERROR((co_await WaitForEarlierLocks(token)).status());
     co_await flush.Join(0, deadline_);
     pb::Reply reply = MakeReply(pb::Reply::OK);
     reply.mutable_shard()->set_lock_token(token);
@@ -293,8 +296,10 @@ class Participant {
            control_.locks().FindWriter(key_scope, IsNamesLock) == nullptr;
   }
 
-  // Succeeds only if the try still has the lock of `token`.
-  Task<Status> WaitForEarlierLocks(uint64_t token) {
+  // Fails if the try has lost the lock of `token`. Returns false if it has released a lock on names
+  // for the publication of a cut, whose only try could not wait for a long queue (S46).
+  Task<Result<bool>> WaitForEarlierLocks(uint64_t token) {
+    const std::optional<TimePoint> publication_time = shard_->gate().last_publication_time();
     const auto is_other = [&](const TableLock& other) {
       return other.token != token &&
              (lock_step_.mode() != pb::ShardRequest::NAMES || other.state != State::kQueued ||
@@ -304,7 +309,14 @@ class Participant {
       DEED_CO_ASSIGN_OR_RETURN(const TableLock* lock, FindOwnLock(token));
       if (lock->state != State::kQueued ||
           control_.locks().FindOverlap(lock->intent.scope(), is_other) == nullptr) {
-        co_return Status();
+        co_return true;
+      }
+      if (IsNamesLock(*lock) && !lock_step_.is_overdue() &&
+          shard_->gate().last_publication_time() != publication_time &&
+          !shard_->gate().AdmitLock(runtime_.GetTime())) {
+        runtime_.Count<"shard.locks_released_for_cuts">();
+        ReleaseLock();
+        co_return false;
       }
       runtime_.Count<"shard.queued_lock_waits">();
       DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());

@@ -21,6 +21,7 @@ struct ShardShare {
 
   pb::ShardReply locked;
   std::vector<PartPointer> read_parts;
+  std::vector<PartPointer> proven_parts;  // Of an earlier lock, if `lock.skips_proof` is set.
 
   pb::Intent intent;
   std::vector<PartPointer> staged_parts;

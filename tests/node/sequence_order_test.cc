@@ -154,6 +154,85 @@ TEST_F(KeyQueueTest, NoInsertStarvesBesideInsertsIntoSeveralTables) {
   RecordProperty("max_latency_ms", static_cast<int>(max_latency_ / 1ms));
 }
 
+// The parameter is the table of the source. One that held the key during the proof of its source
+// would leave the key about 15 transactions a second.
+class KeyQueueCloneTest : public KeyQueueTest, public ::testing::WithParamInterface<size_t> {
+ protected:
+  // The source is locked only in a table that the transaction mutates. This name has no key.
+  Put CreateSourceTablePut() {
+    return {.namespace_name = GetTable(GetParam()),
+            .name = std::to_string(part_count_++),
+            .is_empty = true};
+  }
+
+  Task<> RunClones(size_t client_index, TimePoint end_time) {
+    while (cluster_.scheduler().GetTime() < end_time) {
+      Transaction transaction{
+          .mutations = {CreatePartitionPut(client_index % 2, /*partition=*/client_index),
+                        CreateSourceTablePut(),
+                        Clone{GetTable(GetParam()), "source", CreatePartitionPut(3, 0).name,
+                              GetTable(3)}},
+          .timeout = 4s};
+      EXPECT_THAT(
+          ExpectOutcome(co_await nodes_[client_index % 2]->core().Commit(std::move(transaction))),
+          IsCommitted());
+      ++commit_count_;
+    }
+  }
+
+  void StartClones(size_t client_count) {
+    ASSERT_THAT(Publish(*nodes_[GetParam()], GetTable(GetParam()), "source"), IsCommitted());
+    for (size_t index = 0; index < client_count; ++index) {
+      nodes_[0]->tasks().Spawn(RunClones(index, cluster_.scheduler().GetTime() + 6s));
+    }
+  }
+
+  size_t commit_count_ = 0;
+};
+
+TEST_P(KeyQueueCloneTest, NoProofOfASourceDelaysTheQueueOfAKey) {
+  StartClones(/*client_count=*/100);
+  cluster_.scheduler().RunFor(15s);
+  EXPECT_GT(commit_count_, 500);
+  RecordProperty("commit_count", static_cast<int>(commit_count_));
+}
+
+TEST_P(KeyQueueCloneTest, ASourceThatHasChangedSinceItsProofIsProvenAgain) {
+  ASSERT_THAT(Publish(*nodes_[GetParam()], GetTable(GetParam()), "replaced"), IsCommitted());
+  StartClients(/*count=*/200, /*table_count=*/4, /*partition_count=*/1);
+  cluster_.scheduler().RunFor(2s);
+  const auto clone = SpawnFuture(
+      nodes_[0]->tasks(),
+      nodes_[0]->core().Commit({{CreatePartitionPut(0, 0), CreateSourceTablePut(),
+                                 Clone{GetTable(GetParam()), "replaced", "0/copy", GetTable(3)}}}));
+  for (int count = 0; cluster_.GetCounters()["shard.proofs_before_keys"] == 0; ++count) {
+    ASSERT_LT(count, 1000);
+    cluster_.scheduler().RunFor(1ms);
+  }
+  cluster_.scheduler().RunFor(5ms);
+  Put put = CreatePut(*nodes_[GetParam()], GetTable(GetParam()), "replaced", "new");
+  put.overwrite = true;
+  ASSERT_THAT(Commit(*nodes_[GetParam()], {{std::move(put)}}), IsCommitted());
+  cluster_.scheduler().RunFor(20s);
+  ASSERT_TRUE(clone.IsReady());
+  EXPECT_THAT(ExpectOutcome(clone.Get()), IsCommitted());
+  EXPECT_EQ(cluster_.GetCounters()["shard.outdated_proofs"], 1);
+  EXPECT_EQ(nodes_[0]->Run(nodes_[0]->Fetch({GetTable(3), "0/copy"}))->at("data.bin"), "new");
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, KeyQueueCloneTest, ::testing::Values(2, 3));
+
+TEST_F(KeyQueueTest, ALongQueueFailsNoPublicationOfACut) {
+  cluster_.network().SetOptions({.min_latency = 1ms, .max_latency = 2ms});
+  for (size_t index = 0; index < 300; ++index) {
+    nodes_[0]->tasks().Spawn(
+        RunInserts(/*table_count=*/2, /*partition_count=*/1, cluster_.scheduler().GetTime() + 20s));
+  }
+  cluster_.scheduler().RunFor(40s);
+  EXPECT_GT(cluster_.GetCounters()["shard.published_cuts"], 0);
+  EXPECT_EQ(cluster_.GetCounters()["shard.failed_publications"], 0);
+}
+
 TEST_F(KeyQueueTest, AnInsertIntoAllPartitionsDoesNotStarve) {
   constexpr size_t kPartitionCount = 16;
   StartClients(/*count=*/64, /*table_count=*/2, kPartitionCount);
