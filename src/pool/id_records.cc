@@ -31,8 +31,11 @@ Task<Result<IdRecord>> IdRecord::CreateOrRead(PoolAccess& pool, OperationId id,
   const std::string key = GetIdRecordKey(id);
   pb::IdRecord message;
   message.mutable_namespace_digests()->Assign(namespace_digests_.begin(), namespace_digests_.end());
-  const AttemptOutcome outcome = co_await CreateObject(
-      pool, key, {ObjectKind::kIdRecord, message.SerializeAsString()}, deadline);
+  // These writes are as many as the operations. As control traffic, they would delay bindings and
+  // heads on a throttled store, and a throttled directory would limit all writes of the node.
+  const AttemptOutcome outcome =
+      co_await CreateObject(pool, key, {ObjectKind::kIdRecord, message.SerializeAsString()},
+                            deadline, TrafficClass::kBulk);
   if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
     co_return unresolved->cause;
   }

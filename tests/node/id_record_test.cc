@@ -122,6 +122,23 @@ TEST_F(IdRecordTest, AnAlignedOrDerivedIdGetsNoRecord) {
   EXPECT_EQ(CountRecords(), 0);
 }
 
+TEST_F(IdRecordTest, ThrottledRecordsLimitNoOtherWrite) {
+  sim::SimNode& node = GetNode();
+  cluster_.server().SetFaults({{.key_prefix = kIdRecordPrefix, .throttle = 0.9}});
+  const auto submit = [](sim::SimNode& node, OperationId id) -> Task<> {
+    std::vector<std::string> names = {"a"};
+    std::ignore = co_await CommitPuts(node, std::move(names), id);
+  };
+  for (int count = 0; count < 1000; ++count) {
+    node.tasks().Spawn(submit(node, CreateId()));
+    cluster_.scheduler().RunFor(5ms);
+  }
+  ASSERT_GT(cluster_.GetCounters()["attempt.rate_limits_started"], 0);
+  const TimePoint start_time = node.runtime().GetTime();
+  EXPECT_THAT(Publish(node, "b", "part"), IsCommitted());
+  EXPECT_LT((node.runtime().GetTime() - start_time) / 1ms, 1000);
+}
+
 // Each directory has more than a page of records, and its live ones follow its expired ones.
 TEST_F(IdRecordTest, TheCollectorDeletesOnlyTheRecordsOfExpiredIds) {
   constexpr size_t kCountPerAge = 2400;
