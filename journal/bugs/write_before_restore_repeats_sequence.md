@@ -16,6 +16,6 @@ An import of a share whose other indexes are on other disks had compared nothing
 **Cost, by reasoning.** One more transaction and one more listing of the target for each import of an export, and for each restore into another namespace except an undo. The target's writers wait for that transaction.
 A copy that fails after it leaves an empty namespace in the listing.
 
-**What remains.** Two copies can [reserve the same sequences](concurrent_imports_repeat_sequences.md).
+**Later fix.** Two copies could [reserve the same sequences](concurrent_imports_repeat_sequences.md).
 
 **Tests.** `RestoredSequenceTest.AWriteAtTheStartOfARestoreRepeatsNoSequence`, `test_import_reserves_its_sequences_before_its_first_part` and `test_shares_on_separate_disks_repeat_no_sequence`.

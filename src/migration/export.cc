@@ -83,6 +83,7 @@ class ExportRun {
     exported_properties_ = settings->value(kExportPropertiesField, Json());
     settings->erase(kExportPropertiesField);
     settings->erase(kExportChecksumField);
+    settings->erase(kExportPoolField);
     if (*settings != EncodeSettings(options_, view_id, GetString(*settings, kExportIdField))) {
       co_return MakeError(StatusCode::kInvalidArgument, "{} has an export with other settings: {}",
                           QuoteText(options_.output_directory), FormatCompactJson(*settings));
@@ -110,6 +111,7 @@ class ExportRun {
     if (view.properties) {
       settings[kExportPropertiesField] = EncodePropertyFields(view.properties->properties);
     }
+    settings[kExportPoolField] = (co_await node_.DescribePool()).id;
     AddSettingsChecksum(settings);
     co_return co_await CallTarget(&ExportTarget::CreateSettings, std::move(settings));
   }

@@ -25,6 +25,10 @@ inline constexpr const char* kExportIdField = "export_id";
 // The field of the settings with the properties of the namespace, if it has any.
 inline constexpr const char* kExportPropertiesField = "properties";
 
+// The field of the settings with the id of the pool. The exports of version 0.5 and earlier lack
+// it.
+inline constexpr const char* kExportPoolField = "pool_id";
+
 // The field of the settings that covers the others. The exports of version 0.5 and earlier lack it.
 inline constexpr const char* kExportChecksumField = "checksum";
 

@@ -40,6 +40,7 @@ class ImportRun {
     if (!has_source_parts_) {
       DEED_CO_RETURN_IF_ERROR(co_await importer_.CommitProperties());
     }
+    DEED_CO_RETURN_IF_ERROR(co_await importer_.ReleaseSequences());
     co_return pipeline_.report();
   }
 

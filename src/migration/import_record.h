@@ -103,6 +103,10 @@ class ImportRecord {
   Task<Result<MarkerStates>> ListMarkerStates() const;
   size_t HashPartName(std::string_view name) const;
 
+  // See SequenceClaims.
+  const std::string& marker_namespace() const { return marker_namespace_; }
+  std::string GetClaimPrefix() const { return marker_prefix_ + "claim-"; }
+
  private:
   using MarkerVersions = std::map<std::string, std::string>;  // By name.
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <ranges>
 #include <unordered_map>
 #include <utility>
@@ -12,48 +13,71 @@
 #include "catalog/sequence_reservation.h"
 #include "copy/outcome_status.h"
 #include "migration/source_parts.h"
+#include "service/sequence_offsets.h"
 
 namespace deed {
 namespace {
 
-// Each offset is a multiple of it, so shares that start beside writers compute the same one.
-constexpr uint64_t kImportOffsetUnit = uint64_t{1} << 32;
+uint64_t FindLastFullDropIndex(const ShardDrops& drops) {
+  uint64_t index = 0;
+  for (const pb::DropHistory& history : drops.histories) {
+    for (int entry = 0; entry < history.indexes_size(); ++entry) {
+      index = GetNameSize(history.prefix_digests(entry)) == 0
+                  ? std::max(index, history.indexes(entry))
+                  : index;
+    }
+  }
+  return index;
+}
 
 class ImportSequencePlanner {
  public:
   ImportSequencePlanner(const NodeClient& node, const ImportRecord& record,
-                        const ImportScope& scope, const ImportOptions& options)
-      : node_(node), record_(record), scope_(scope), options_(options) {}
+                        const ImportScope& scope, const ImportOptions& options,
+                        SequenceClaims& claims)
+      : node_(node), record_(record), scope_(scope), options_(options), claims_(claims) {}
 
   Task<Result<ImportSequences>> Plan(Source& source) {
     DEED_CO_RETURN_IF_ERROR(co_await ReadExport(source));
     if (parts_.empty()) {
       co_return ImportSequences();
     }
-    DEED_CO_ASSIGN_OR_RETURN(Comparison comparison, co_await CompareParts());
-    if (comparison.needs_reservation) {
-      DEED_CO_RETURN_IF_ERROR(co_await ReserveSequences(comparison.offset + max_sequence_));
-      // A higher offset is new, or that of a share whose transaction has raised the index.
-      DEED_CO_ASSIGN_OR_RETURN(comparison, co_await CompareParts());
-    }
-    if (comparison.offset > comparison.stored_offset) {
+    claims_.SetRun(scope_.summary.table_id,
+                   fmt::format("{} {} {} {}", scope_.summary.id, scope_.share.number,
+                               scope_.share.count, options_.selection.prefix));
+    // Only a comparison that follows the reservation and the claim of its offset counts.
+    for (std::optional<uint64_t> claimed_offset;;) {
+      DEED_CO_ASSIGN_OR_RETURN(const Comparison comparison, co_await CompareParts());
+      const uint64_t offset = comparison.offset;
+      if (offset > comparison.stored_offset) {
+        DEED_CO_RETURN_IF_ERROR(co_await record_.StoreSequenceOffset(scope_.summary.id, offset));
+      }
+      if (!comparison.has_pending_parts || offset == claimed_offset) {
+        co_return ImportSequences{offset, offset + max_sequence_};
+      }
+      // A new offset is far above the index. Its reservation would raise that of other shares.
+      if (!comparison.is_new_offset) {
+        DEED_CO_RETURN_IF_ERROR(co_await ReserveSequences(offset + max_sequence_));
+      }
       DEED_CO_RETURN_IF_ERROR(
-          co_await record_.StoreSequenceOffset(scope_.summary.id, comparison.offset));
+          co_await claims_.StoreClaim({offset, offset + max_sequence_}, comparison.index));
+      claimed_offset = offset;
     }
-    co_return ImportSequences{comparison.offset, comparison.offset + max_sequence_};
   }
 
  private:
   struct ExportedPart {
     size_t name_hash = 0;
     uint64_t sequence = 0;
-    bool has_prefix = false;  // So one of the shares may bind it.
+    bool has_prefix = false;  // So one of the shares of this run may bind it.
   };
 
   struct Comparison {
     uint64_t offset = 0;
-    uint64_t stored_offset = 0;      // That of the export's marker.
-    bool needs_reservation = false;  // A writer may still take the sequence of a pending part.
+    uint64_t stored_offset = 0;  // That of the export's marker.
+    uint64_t index = 0;          // The greatest version index of the namespace.
+    bool has_pending_parts = false;
+    bool is_new_offset = false;
   };
 
   Task<Status> ReadExport(Source& source) {
@@ -69,22 +93,30 @@ class ImportSequencePlanner {
         co_await VisitSourceParts(node_.runtime(), source, options_.part_depth,
                                   scope_.SelectKnownNames(), options_.checks_md5, add_part);
     if (scope_.summary.lacks_indexes) {  // The other shares may have higher sequences.
-      max_sequence_ |= kImportOffsetUnit - 1;
+      max_sequence_ |= kSequenceOffsetUnit - 1;
     }
     // The import reports a damaged index when it gets there, after the parts before it.
     co_return IsTransient(status.code()) ? status : Status();
   }
 
-  Task<Result<Comparison>> CompareParts() const {
+  Task<Result<Comparison>> CompareParts() {
     // The index is read first, so that it is not that of a share whose parts the listing lacks.
     DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops,
                              co_await node_.ReadDrops(options_.namespace_name));
-    uint64_t max_used_sequence = std::ranges::max(drops.fence.indexes());
+    const uint64_t index = std::ranges::max(drops.fence.indexes());
+    uint64_t max_used_sequence = index;
+    // The claims precede the parts, since a run releases its claim after its last put.
+    DEED_CO_ASSIGN_OR_RETURN(const std::vector<SequenceClaims::Range> claimed_ranges,
+                             co_await claims_.ListOtherRanges(FindLastFullDropIndex(drops)));
+    std::vector<uint64_t> assigned_sequences;
     // By the hash of the name. The pass over the export leaves only the parts of other origins.
     std::unordered_map<size_t, uint64_t> stored_sequences;
     const auto add_stored_part = [&](const PartInfo& part) {
       stored_sequences[record_.HashPartName(part.name)] = part.sequence;
       max_used_sequence = std::max(max_used_sequence, part.sequence);
+      if (HasAssignedSequence(part)) {
+        assigned_sequences.push_back(part.sequence);
+      }
       return Status();
     };
     DEED_CO_RETURN_IF_ERROR(
@@ -98,12 +130,14 @@ class ImportSequencePlanner {
                              co_await record_.ReadSequenceOffset(scope_.summary.id));
 
     uint64_t offset = stored_offset;
+    std::ranges::sort(assigned_sequences);
     std::vector<uint64_t> pending_sequences;
+    std::vector<uint64_t> later_sequences;  // Of the absent parts of other prefixes.
     for (const ExportedPart& part : parts_) {
-      bool is_pending = part.has_prefix;
+      bool is_pending = true;
       if (const auto stored = stored_sequences.find(part.name_hash);
           stored != stored_sequences.end()) {
-        is_pending = is_pending && options_.overwrites;
+        is_pending = part.has_prefix && options_.overwrites;
         const bool is_imported = IsImportedSequence(stored->second, part.sequence);
         offset = std::max(offset, is_imported ? stored->second - part.sequence : 0);
         if (is_imported || is_pending) {
@@ -111,10 +145,10 @@ class ImportSequencePlanner {
         }
       } else if (const auto marker = markers.find(part.name_hash); marker != markers.end()) {
         // The merge that has replaced the part may have stated its sequence.
-        is_pending = is_pending && marker->second && scope_.imports_retired_names;
+        is_pending = marker->second && scope_.imports_retired_names;
       }
       if (is_pending) {
-        pending_sequences.push_back(part.sequence);
+        (part.has_prefix ? pending_sequences : later_sequences).push_back(part.sequence);
       }
     }
 
@@ -122,12 +156,28 @@ class ImportSequencePlanner {
     const auto is_repeated = [&](uint64_t sequence) {
       return sequence > offset && std::ranges::binary_search(pending_sequences, sequence - offset);
     };
-    if (std::ranges::none_of(std::views::values(stored_sequences), is_repeated)) {
-      co_return Comparison{offset, stored_offset, /*needs_reservation=*/!pending_sequences.empty()};
+    const auto is_assigned = [&](uint64_t sequence) {
+      return std::ranges::binary_search(assigned_sequences, sequence + offset);
+    };
+    const bool is_claimed = std::ranges::any_of(claimed_ranges, [&](SequenceClaims::Range range) {
+      return range.offset < offset + max_sequence_ && offset < range.max_sequence;
+    });
+    if (pending_sequences.empty() ||
+        (!is_claimed && std::ranges::none_of(std::views::values(stored_sequences), is_repeated) &&
+         std::ranges::none_of(later_sequences, is_assigned))) {
+      co_return Comparison{offset, stored_offset, index, !pending_sequences.empty()};
     }
     // Another share may reserve these sequences, and writers take further ones until the first put.
     max_used_sequence = std::max(max_used_sequence, offset + max_sequence_);
-    co_return Comparison{(max_used_sequence / kImportOffsetUnit + 2) * kImportOffsetUnit};
+    for (const SequenceClaims::Range& range : claimed_ranges) {
+      max_used_sequence = std::max(max_used_sequence, range.max_sequence);
+    }
+    // Two runs that have seen each other's claim are unlikely to choose the same offset again.
+    const uint64_t spread =
+        is_claimed ? ComputeSha256(fmt::format("{} {}", scope_.summary.table_id, offset))[0] % 16
+                   : 0;
+    co_return Comparison{GetOffsetAbove(max_used_sequence) + spread * kSequenceOffsetUnit,
+                         stored_offset, index, /*has_pending_parts=*/true, /*is_new_offset=*/true};
   }
 
   Task<Status> ReserveSequences(uint64_t max_sequence) const {
@@ -142,6 +192,7 @@ class ImportSequencePlanner {
   const ImportRecord& record_;
   const ImportScope& scope_;
   const ImportOptions& options_;
+  SequenceClaims& claims_;
   std::vector<ExportedPart> parts_;
   uint64_t max_sequence_ = 0;  // Of `parts_`.
 };
@@ -150,14 +201,15 @@ class ImportSequencePlanner {
 
 bool IsImportedSequence(uint64_t stored_sequence, uint64_t source_sequence) {
   return stored_sequence >= source_sequence &&
-         (stored_sequence - source_sequence) % kImportOffsetUnit == 0;
+         (stored_sequence - source_sequence) % kSequenceOffsetUnit == 0;
 }
 
 Task<Result<ImportSequences>> PlanImportSequences(const NodeClient& node, Source& source,
                                                   const ImportRecord& record,
                                                   const ImportScope& scope,
-                                                  const ImportOptions& options) {
-  ImportSequencePlanner planner(node, record, scope, options);
+                                                  const ImportOptions& options,
+                                                  SequenceClaims& claims) {
+  ImportSequencePlanner planner(node, record, scope, options, claims);
   co_return co_await planner.Plan(source);
 }
 

@@ -6,6 +6,7 @@
 #include "migration/import.h"
 #include "migration/import_record.h"
 #include "migration/import_scope.h"
+#include "migration/sequence_claims.h"
 
 namespace deed {
 
@@ -20,10 +21,11 @@ bool IsImportedSequence(uint64_t stored_sequence, uint64_t source_sequence);
 // Compares the export `source` with the namespace. The offset is the highest one that its parts
 // have or had there, so shares and repetitions agree. If a part would then get the sequence of
 // another, the offset lifts all sequences of the export above those of the namespace. Otherwise it
-// reserves the sequences, unless no part is left to bind.
+// reserves the sequences. It claims them in both cases, unless no part is left to bind.
 Task<Result<ImportSequences>> PlanImportSequences(const NodeClient& node, Source& source,
                                                   const ImportRecord& record,
                                                   const ImportScope& scope,
-                                                  const ImportOptions& options);
+                                                  const ImportOptions& options,
+                                                  SequenceClaims& claims);
 
 }  // namespace deed

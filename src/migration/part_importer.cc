@@ -14,6 +14,7 @@
 #include "migration/source_reader.h"
 #include "runtime/combinators.h"
 #include "runtime/hash.h"
+#include "service/sequence_offsets.h"
 
 namespace deed {
 namespace {
@@ -38,20 +39,6 @@ class DigestSink final : public FileSink {
 
 Status MakeDeletedError() {
   return {StatusCode::kPreconditionFailed, "the namespace was deleted during the import"};
-}
-
-// A deletion drops all names too.
-bool HasDropOfAllNames(const ShardDrops& drops, const pb::DropFence& fence) {
-  for (uint32_t shard_number = 0; shard_number < drops.histories.size(); ++shard_number) {
-    const pb::DropHistory& history = drops.histories[shard_number];
-    for (int entry = 0; entry < history.indexes_size(); ++entry) {
-      if (history.indexes(entry) > GetFenceIndex(fence, shard_number) &&
-          GetNameSize(history.prefix_digests(entry)) == 0) {
-        return true;
-      }
-    }
-  }
-  return false;
 }
 
 }  // namespace
@@ -145,8 +132,8 @@ Status PartImporter::CheckAttributes() const {
 Task<Status> PartImporter::PlanProperties(std::optional<NamespaceProperties> properties) {
   is_export_ = true;
   source_properties_ = std::move(properties);
-  DEED_CO_ASSIGN_OR_RETURN(sequences_,
-                           co_await PlanImportSequences(node_, source_, record_, scope_, options_));
+  DEED_CO_ASSIGN_OR_RETURN(
+      sequences_, co_await PlanImportSequences(node_, source_, record_, scope_, options_, claims_));
   co_return Status();
 }
 

@@ -31,6 +31,9 @@ class PartImporter {
   // ImportPart calls it before it binds a part, so an import that binds none changes nothing.
   Task<Status> CommitProperties();
 
+  // Call it after the last ImportPart has ended.
+  Task<Status> ReleaseSequences() { return claims_.ReleaseClaims(); }
+
   const ExportSummary& export_summary() const { return scope_.summary; }
 
   // It is safe to repeat. Fails with kPreconditionFailed if the name has other content, or may have
@@ -64,6 +67,7 @@ class PartImporter {
   const ImportOptions& options_;
   PartPipeline& pipeline_;
   ImportRecord record_{node_, options_.namespace_name};
+  SequenceClaims claims_{node_, record_};
   ImportScope scope_{options_.selection.share};
   bool is_export_ = false;
   ImportSequences sequences_;

@@ -196,6 +196,7 @@ struct ExportSettings {
   std::string id;
   uint64_t share_count = 1;
   bool has_prefix = false;
+  std::string table_id = {};
   std::optional<NamespaceProperties> properties = {};
 };
 
@@ -210,8 +211,10 @@ Result<ExportSettings> ParseExportSettings(const std::string& text) {
     return MakeError(StatusCode::kCorrupt, "{} has the share_count {}", kExportSettingsKey,
                      FormatCompactJson(share_count));
   }
-  ExportSettings result{GetString(*settings, kExportIdField), share_count.get<uint64_t>(),
-                        !GetString(*settings, "prefix").empty()};
+  ExportSettings result{
+      GetString(*settings, kExportIdField), share_count.get<uint64_t>(),
+      !GetString(*settings, "prefix").empty(),
+      GetString(*settings, kExportPoolField) + "/" + GetString(*settings, "namespace")};
   if (const auto properties = settings->find(kExportPropertiesField);
       properties != settings->end()) {
     FieldReader fields(*properties);
@@ -331,7 +334,8 @@ Task<Result<ExportSummary>> SummarizeExport(Runtime& runtime, Source& source) {
   }
   DEED_CO_ASSIGN_OR_RETURN(const ExportSettings settings,
                            co_await ReadExportSettings(runtime, source, listing));
-  ExportSummary summary{.id = settings.id, .has_prefix = settings.has_prefix};
+  ExportSummary summary{
+      .id = settings.id, .has_prefix = settings.has_prefix, .table_id = settings.table_id};
   for (Share share{1, settings.share_count}; share.number <= share.count; ++share.number) {
     summary.lacks_indexes = summary.lacks_indexes || !listing.contains(GetIndexKey(share));
   }

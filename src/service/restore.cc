@@ -26,6 +26,7 @@
 #include "service/restore_successors.h"
 #include "service/restore_target.h"
 #include "service/restored_sequences.h"
+#include "service/sequence_offsets.h"
 
 namespace deed {
 namespace {
@@ -212,24 +213,50 @@ class Restorer {
         : Status();
   }
 
-  // S151. Without a restart, the check for successors has compared the sequences.
-  Task<Status> PlanSequences() {
+  // S151. Without a restart, the check for successors has compared the sequences. Returns true if
+  // the record must be loaded again, since the target may have had the parts of a run that it
+  // lacks.
+  Task<Result<bool>> PlanSequences() {
     if (!record_.run().restarts() || record_.run().part_count() > 0) {
-      co_return Status();
+      co_return false;
     }
-    if (!sequence_offset_) {
+    std::vector<pb::RestoreRun> restarts = record_.FindRestartsOfOtherTables();
+    const pb::RestoreRun* earlier = record_.FindEarlierRestart();
+    const uint64_t earlier_offset = earlier == nullptr ? 0 : earlier->sequence_offset();
+    bool is_new_offset = false;
+    if (const std::pair inputs(restarts.size(), earlier_offset);
+        std::exchange(comparison_inputs_, inputs) != inputs) {
       DEED_CO_RETURN_IF_ERROR(co_await ReserveSourceSequences());
-      const uint64_t target_index =
-          std::max(std::ranges::max(drops_.fence.indexes()), GetMaxSourceSequence(record_.run()));
-      const ListOptions all_parts{.limit = kMaxListLimit};
-      DEED_CO_ASSIGN_OR_RETURN(sequence_offset_, co_await FindSequenceOffset(
-                                                     ListSource(request_.start_after),
-                                                     {runtime_, core_, request_.to_namespace,
-                                                      all_parts, request_.timeout},
-                                                     record_.FindEarlierRestart(), target_index));
+      std::erase_if(restarts, [this](const pb::RestoreRun& run) {
+        return run.is_finished() || HasDropOfAllNames(drops_, run.start_fence());
+      });
+      const OtherSequences others{earlier, std::move(restarts),
+                                  std::ranges::max(drops_.fence.indexes())};
+      DEED_CO_ASSIGN_OR_RETURN(sequence_offset_, co_await CompareSequences(others));
+      is_new_offset = sequence_offset_ != 0 && sequence_offset_ != earlier_offset;
     }
-    record_.set_sequence_offset(sequence_offset_.value_or(0));
-    co_return Status();
+    record_.set_sequence_offset(sequence_offset_);
+    co_return is_new_offset;
+  }
+
+  // The restores of all prefixes of another table should find the same offset.
+  Task<Result<uint64_t>> CompareSequences(const OtherSequences& others) {
+    const auto find_offset = [&](PartIterator source) {
+      const ListOptions all_parts{.limit = kMaxListLimit};
+      return FindSequenceOffset(
+          request_, std::move(source), GetMaxSourceSequence(record_.run()),
+          {runtime_, core_, request_.to_namespace, all_parts, request_.timeout}, others);
+    };
+    if (!request_.prefix.empty() && request_.namespace_name != request_.to_namespace) {
+      const ListOptions state{.limit = kMaxListLimit, .revision = report_.revision};
+      Result<uint64_t> offset =
+          co_await find_offset({runtime_, core_, request_.namespace_name, state, request_.timeout});
+      // The view of the drop of a prefix does not show the other names of the state.
+      if (offset.code() != StatusCode::kExpired && offset.code() != StatusCode::kInvalidArgument) {
+        co_return offset;
+      }
+    }
+    co_return co_await find_offset(ListSource(request_.start_after));
   }
 
   Task<Status> RegisterRun() {
@@ -324,7 +351,11 @@ class Restorer {
         DEED_CO_RETURN_IF_ERROR(co_await ReserveSourceSequences());
         continue;
       }
-      DEED_CO_RETURN_IF_ERROR(co_await PlanSequences());
+      DEED_CO_ASSIGN_OR_RETURN(const bool needs_load, co_await PlanSequences());
+      if (needs_load) {
+        DEED_CO_RETURN_IF_ERROR(co_await ReloadRecord());
+        continue;
+      }
       DEED_CO_ASSIGN_OR_RETURN(
           const size_t count, co_await copier_.StageCopies(
                                   std::span(parts).first(std::min(parts.size(), max_part_count_))));
@@ -596,7 +627,9 @@ class Restorer {
   ShardDrops drops_;                              // Of the target.
   pb::DropFence start_fence_;                     // Its positions at the start of this request.
   std::optional<std::pair<Backoff, TimePoint>> conflicts_;  // Those since the last progress.
-  std::optional<uint64_t> sequence_offset_;                 // For a new run.
+  uint64_t sequence_offset_ = 0;                            // For a new run.
+  // Of that offset: the number of restarts of other tables, and the offset of an earlier restart.
+  std::optional<std::pair<size_t, uint64_t>> comparison_inputs_;
   // For each selected part, the sequence offset of the unfinished restart that covers it, if any.
   std::vector<std::optional<uint64_t>> restart_offsets_;
   RestoreReport report_;

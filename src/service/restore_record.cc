@@ -446,6 +446,22 @@ const pb::RestoreRun* RestoreRecord::FindEarlierRestart() const {
   return stored == runs_.end() ? nullptr : &stored->run;
 }
 
+bool RestoreRecord::MayShareSequences(const pb::RestoreRun& run) const {
+  return run.restarts() && run_.restarts() && run.source_namespace() != run_.source_namespace() &&
+         run.source_namespace() != request_.to_namespace &&
+         run_.source_namespace() != request_.to_namespace;
+}
+
+std::vector<pb::RestoreRun> RestoreRecord::FindRestartsOfOtherTables() const {
+  std::vector<pb::RestoreRun> restarts;
+  for (const auto& [name, run] : runs_) {
+    if (MayShareSequences(run)) {
+      restarts.push_back(run);
+    }
+  }
+  return restarts;
+}
+
 uint64_t RestoreRecord::ComputeStateDigest() const {
   return ComputeNameDigest(fmt::format("{}:{}{}", run_.source_namespace().size(),
                                        run_.source_namespace(),
@@ -558,10 +574,14 @@ std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> p
       // While the rows of each drop return only through its own undo, two undos share no row.
       const bool may_share_rows =
           !run_.restarts() && IsConflicting(run) && !(run.undoes_drop() && run_.undoes_drop());
+      // S151: the first transaction of a restart fixes its offset.
+      const bool may_share_offset =
+          run_.part_count() == 0 && runs == &unstarted_runs_ && MayShareSequences(run);
       if (name != run_name_ && !run.is_finished() &&
           ((uses_prefix ? MayOverlap(run, request_.prefix)
                         : !index.FindParts(run.prefix_digest()).empty()) ||
-           may_share_rows || (request_.call_id && run.call_id() == run_.call_id()))) {
+           may_share_rows || may_share_offset ||
+           (request_.call_id && run.call_id() == run_.call_id()))) {
         mutations.emplace_back(Require{kRestoreNamespace, name, versions_.at(name)});
       }
     }

@@ -93,6 +93,9 @@ class RestoreRecord {
   // Returns the latest other restart of this state that has processed a part, or null. It is valid
   // until the next Load.
   const pb::RestoreRun* FindEarlierRestart() const;
+  // Returns the restarts that have processed a part of another table than this run's and the
+  // target. Returns none if this run restores the target's own state.
+  std::vector<pb::RestoreRun> FindRestartsOfOtherTables() const;
   // For a run that has processed no part. Required after each SelectRun.
   void set_sequence_offset(uint64_t offset) { run_.set_sequence_offset(offset); }
 
@@ -120,6 +123,8 @@ class RestoreRecord {
   void SelectGeneration(uint64_t generation);
   std::string GetGuardName(const std::string& target_namespace) const;
   Task<Status> LoadParts();
+  // Returns true if both runs are restarts whose sequences may be equal.
+  bool MayShareSequences(const pb::RestoreRun& run) const;
   // Returns true if `run` may bind the rows of this run's parts under other names.
   bool IsConflicting(const pb::RestoreRun& run) const;
   uint64_t ComputeConflictingRunsDigest() const;

@@ -8,14 +8,9 @@
 #include "base/names.h"
 #include "catalog/sequence_reservation.h"
 #include "routing/writes/operation_validation.h"
+#include "service/sequence_offsets.h"
 
 namespace deed {
-namespace {
-
-// The writers of the target take further sequences until the first transaction of the restore.
-constexpr uint64_t kSequenceGap = uint64_t{1} << 32;
-
-}  // namespace
 
 uint64_t GetMaxSourceSequence(const pb::RestoreRun& run) {
   uint64_t max_index = 0;  // No sequence exceeds the version index of its part.
@@ -62,18 +57,24 @@ Task<Status> CheckAbsentSequences(const RestoreRequest& request, PartIterator so
   co_return Status();
 }
 
-Task<Result<uint64_t>> FindSequenceOffset(PartIterator source, PartIterator target,
-                                          const pb::RestoreRun* earlier_restart,
-                                          uint64_t target_index) {
+Task<Result<uint64_t>> FindSequenceOffset(const RestoreRequest& request, PartIterator source,
+                                          uint64_t max_sequence, PartIterator target,
+                                          OtherSequences others) {
+  const pb::RestoreRun* earlier_restart = others.earlier_restart;
+  std::vector<uint64_t> assigned_sequences;
   const std::hash<std::string> hash_name;
   std::vector<std::pair<uint64_t, size_t>> used;  // Each sequence, and the hash of its name.
   while (target.has_more_pages()) {
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await target.TakePage());
     for (const PartInfo& part : page) {
       used.emplace_back(part.sequence, hash_name(part.name));
+      if (HasAssignedSequence(part)) {
+        assigned_sequences.push_back(part.sequence);
+      }
     }
   }
   std::ranges::sort(used);
+  std::ranges::sort(assigned_sequences);
   uint64_t offset = 0;
   if (earlier_restart != nullptr) {
     const uint64_t earlier_offset = earlier_restart->sequence_offset();
@@ -85,18 +86,30 @@ Task<Result<uint64_t>> FindSequenceOffset(PartIterator source, PartIterator targ
   }
   const auto is_repeated = [&](const PartInfo& part) {
     const uint64_t sequence = part.sequence + offset;
+    const bool is_selected =
+        part.name.starts_with(request.prefix) && part.name > request.start_after;
+    if (!is_selected && !std::ranges::binary_search(assigned_sequences, sequence)) {
+      return false;
+    }
     const auto entries =
         std::ranges::equal_range(used, sequence, {}, &std::pair<uint64_t, size_t>::first);
     return !entries.empty() &&
            !std::ranges::binary_search(entries, std::pair(sequence, hash_name(part.name)));
   };
-  while (!used.empty() && source.has_more_pages()) {
-    DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await source.TakePage());
-    if (std::ranges::any_of(page, is_repeated)) {
-      co_return std::max(used.back().first, target_index) + kSequenceGap;
-    }
+  uint64_t max_used_sequence =
+      std::max({used.empty() ? 0 : used.back().first, others.target_index, max_sequence});
+  bool needs_offset = false;
+  for (const pb::RestoreRun& run : others.unfinished_restarts) {
+    const uint64_t run_end = run.sequence_offset() + GetMaxSourceSequence(run);
+    needs_offset =
+        needs_offset || (run.sequence_offset() < offset + max_sequence && offset < run_end);
+    max_used_sequence = std::max(max_used_sequence, run_end);
   }
-  co_return offset;
+  while (!needs_offset && !used.empty() && source.has_more_pages()) {
+    DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await source.TakePage());
+    needs_offset = std::ranges::any_of(page, is_repeated);
+  }
+  co_return needs_offset ? GetOffsetAbove(max_used_sequence) : offset;
 }
 
 }  // namespace deed

@@ -22,12 +22,19 @@ Task<Status> ReserveSequences(NodeCore& core, const RestoreRequest& request, uin
 Task<Status> CheckAbsentSequences(const RestoreRequest& request, PartIterator source,
                                   PartIterator target, std::vector<uint64_t> used_sequences);
 
-// Returns the offset of `earlier_restart`, which may be null, if `target` has a sequence in its
-// range, and otherwise 0. If a part of `source` would then get the sequence of another name in
-// `target`, returns an offset that lifts all sequences of `source` above those of `target`, and
-// above its version index, which was `target_index` at some time during this request.
-Task<Result<uint64_t>> FindSequenceOffset(PartIterator source, PartIterator target,
-                                          const pb::RestoreRun* earlier_restart,
-                                          uint64_t target_index);
+struct OtherSequences {
+  const pb::RestoreRun* earlier_restart = nullptr;  // Of the same state.
+  // Of other tables. They may still bind any sequence in their ranges.
+  std::vector<pb::RestoreRun> unfinished_restarts = {};
+  uint64_t target_index = 0;  // The version index of the target at some time during the request.
+};
+
+// Returns the offset of the earlier restart if `target` has a sequence in its range, and otherwise
+// 0. If a part of `source` would then get the sequence of another name in `target`, or may get one
+// of an unfinished restart, returns an offset that lifts all sequences of `source` above those.
+// `source` may have more names than `request` selects. `max_sequence` bounds its sequences.
+Task<Result<uint64_t>> FindSequenceOffset(const RestoreRequest& request, PartIterator source,
+                                          uint64_t max_sequence, PartIterator target,
+                                          OtherSequences others);
 
 }  // namespace deed

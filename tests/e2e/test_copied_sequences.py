@@ -1,5 +1,7 @@
 """A restore, a backup and the import of an export keep the sequences of their source."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from backups import Backup
 from harness import write_directory
@@ -179,6 +181,51 @@ def test_shares_on_separate_disks_repeat_no_sequence(cluster, namespace, tmp_pat
     for share in export_to_separate_disks(cluster, namespace, tmp_path):
         cluster.run_deed("import", target, *share, "--first-import")
     assert len(set(list_sequences(cluster, target).values())) == len(source) + 1
+
+
+@pytest.mark.parametrize("has_one_table", [False, True])
+def test_concurrent_imports_repeat_no_sequence(start_cluster, tmp_path, has_one_table):
+    cluster, expected = start_cluster(1, "--in-memory", "--latency", "s3"), {}
+    for number, prefix in enumerate("ab"):
+        table = "source" if has_one_table else prefix
+        # The imports start at opposite ends of the range.
+        values = range(1 + number, 41, 2) if has_one_table else range(1, 21)[:: 1 - 2 * number]
+        sequences = {f"{prefix}{index:02}": value for index, value in enumerate(values)}
+        publish_with_sequences(cluster, table, sequences)
+        cluster.run_deed("export", table, tmp_path / prefix, "--prefix", prefix)
+        expected |= sequences
+
+    def import_export(prefix):
+        cluster.run_deed("import", "t", tmp_path / prefix, "--concurrency", 2)
+
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(import_export, "ab"))
+    sequences = list_sequences(cluster, "t")
+    assert len(set(sequences.values())) == 40
+    assert (sequences == expected) == has_one_table
+    assert not [name for name in list_sequences(cluster, "~deed-import") if "/claim-" in name]
+
+
+def test_imports_of_all_prefixes_add_one_offset(cluster, namespace, tmp_path):
+    target, source = namespace + ".copy", {"a": 1, "b": 1000}
+    publish_with_sequences(cluster, namespace, source)
+    publish_parts(cluster.nodes[0], target, {"own": {}})
+    cluster.run_deed("export", namespace, tmp_path / "export")
+    for prefix in "ba":
+        cluster.run_deed(
+            "import", target, tmp_path / "export", "--first-import", "--prefix", prefix
+        )
+    sequences = list_sequences(cluster, target)
+    assert sequences["own"] < sequences["a"] == sequences["b"] - 999
+
+
+def test_import_of_a_prefix_ignores_the_merges_of_other_prefixes(cluster, namespace, tmp_path):
+    publish_with_sequences(cluster, namespace, {"a": 1000, "b": 2000})
+    cluster.run_deed("export", namespace, tmp_path / "export")
+    cluster.run_deed("drop", namespace)
+    publish_with_sequences(cluster, namespace, {"a_merged": 1000})
+    cluster.run_deed("import", namespace, tmp_path / "export", "--first-import", "--prefix", "b")
+    assert list_sequences(cluster, namespace)["b"] == 2000
 
 
 def test_backup_keeps_sequences(cluster, namespace):

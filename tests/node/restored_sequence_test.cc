@@ -174,6 +174,55 @@ TEST_P(RestoredSequenceTest, ARestoreBesideACloneRepeatsNoSequence) {
   EXPECT_GT(sequences.at("p1"), sequences.at("p999"));
 }
 
+TEST_P(RestoredSequenceTest, ConcurrentRestartsOfTwoTablesRepeatNoSequence) {
+  std::vector<RestoreRequest> requests;
+  for (const std::string source : {"a", "b"}) {
+    for (int index = 0; index < kPartCount; ++index) {  // The first batches have no common one.
+      InsertPart(source, fmt::format("{}{:02}", source, source == "a" ? index : 99 - index),
+                 1'000'000'000 + index * 1000);
+    }
+    RestoreRequest& request = requests.emplace_back(CreateRequest(source, "target"));
+    request.prefix = source;
+    request.keeps_existing = request.restarts = true;
+  }
+  std::vector<Future<Result<RestoreProgress>>> restores;
+  restores.reserve(requests.size());
+  for (const RestoreRequest& request : requests) {
+    restores.push_back(
+        SpawnFuture(node_->tasks(), RestoreParts(node_->runtime(), node_->core(), {}, request,
+                                                 kNoDeadline, SourceAccess::kWrite, 10)));
+  }
+  for (const auto& restore : restores) {
+    EXPECT_EQ(node_->Run(restore.Take()).status().message(), "");
+  }
+  const auto sequences = ListSequences("target");
+  const auto values = std::views::values(sequences);
+  EXPECT_EQ(std::set(values.begin(), values.end()).size(), 2 * kPartCount);
+}
+
+TEST_P(RestoredSequenceTest, TheRestartsOfAllPrefixesAddOneOffsetBesideAWriter) {
+  FillSource(InsertPart("target", "own"), /*step=*/1'000'000);  // Only p00 repeats a sequence.
+  const auto source = ListSequences("source");
+  RestoreRequest request = CreateRequest("source", "target");
+  request.keeps_existing = request.restarts = true;
+  const BackgroundLoad load(*node_, "target");
+  std::vector<Future<Result<RestoreProgress>>> restores;
+  for (const char* prefix : {"p3", "p2", "p1", "p0"}) {
+    request.prefix = prefix;
+    request.call_id = node_->core().CreateOperationId();
+    restores.push_back(SpawnFuture(
+        node_->tasks(), RestoreParts(node_->runtime(), node_->core(), {}, request, kNoDeadline)));
+    cluster_.scheduler().RunFor(10ms);
+  }
+  for (const auto& restore : restores) {
+    EXPECT_EQ(node_->Run(restore.Take()).status().message(), "");
+  }
+  const auto target = ListSequences("target");
+  for (const auto& [name, sequence] : source) {
+    EXPECT_EQ(target.at(name) - sequence, target.at("p00") - source.at("p00")) << name;
+  }
+}
+
 TEST_P(RestoredSequenceTest, TheFeedShowsOnlyTheRestoredParts) {
   FillSource(1'000'000'000);
   std::string revision = ListTable("target").revision;

@@ -5,29 +5,13 @@ the empty target. With --control, it inserts after the restore.
 """
 
 import os
-import threading
 from pathlib import Path
 
-from _assumptions import StoreProxy
+from _backups_helpers import ReadDelayProxy
 from _deployment import report_findings
 from _repair import IS_CONTROL, OperatorDeployment, commit, list_parts, require
 
 TIMEOUT_S = 60
-
-
-class ReadDelayProxy(StoreProxy):
-    """Holds each response with a body above 256 KiB until `release_event` is set."""
-
-    def __init__(self, endpoint):
-        self.arrival_event, self.release_event = threading.Event(), threading.Event()
-        super().__init__(endpoint)
-
-    def handle_exchange(self, method, target, headers, body):
-        response = self.forward_request(method, target, headers, body)
-        if len(response[2]) > 1 << 18:
-            self.arrival_event.set()
-            self.release_event.wait(TIMEOUT_S)
-        return response
 
 
 def insert_part():

@@ -1,0 +1,46 @@
+// The ranges of sequences that the running imports of a namespace may still bind (S151).
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "migration/import_record.h"
+
+namespace deed {
+
+// A *claim* is an import marker whose name has a range. Each run stores its claim before its last
+// comparison, so of two runs with overlapping ranges, at least one sees that of the other. A claim
+// that outlasts its run can only cause an offset.
+class SequenceClaims {
+ public:
+  struct Range {
+    uint64_t offset = 0;  // The sequences are above it.
+    uint64_t max_sequence = 0;
+  };
+
+  // The arguments must outlive the claims.
+  SequenceClaims(const NodeClient& node, const ImportRecord& record)
+      : node_(node), record_(record) {}
+
+  // `table_id` identifies the exported table, and `run_id` a run and its repetitions.
+  void SetRun(const std::string& table_id, const std::string& run_id);
+
+  // Returns the claims for other tables that follow the drop of all names at `drop_index`.
+  Task<Result<std::vector<Range>>> ListOtherRanges(uint64_t drop_index);
+  // Replaces the claims of this run that were listed or stored. `index` is that of the namespace.
+  Task<Status> StoreClaim(Range range, uint64_t index);
+  // Removes those claims.
+  Task<Status> ReleaseClaims();
+
+ private:
+  std::vector<Mutation> CreateRemovals() const;
+
+  const NodeClient& node_;
+  const ImportRecord& record_;
+  uint64_t table_digest_ = 0;
+  uint64_t run_digest_ = 0;
+  std::vector<std::string> own_names_;
+};
+
+}  // namespace deed
