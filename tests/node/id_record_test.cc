@@ -44,6 +44,20 @@ class IdRecordTest : public ::testing::Test {
     return nodes_[1]->Run(nodes_[1]->core().AbortForClient({namespace_name, id}));
   }
 
+  // They are in two directories, and their ids are `lead` ahead of the clock.
+  void CreateRecords(size_t count, std::chrono::milliseconds lead) {
+    sim::SimNode& node = GetNode();
+    const IdRecord record({"a"});
+    const uint64_t time_ms = CreateId().GetTimestampMs() + lead.count();
+    const auto create = [&](size_t index) -> Task<Status> {
+      std::array<uint8_t, 16> bytes = node.runtime().GenerateBytes<16>();
+      bytes.back() = index % 2;
+      const OperationId id = OperationId::Create(time_ms, bytes);
+      co_return (co_await record.CreateOrRead(node.pool(), id, kNoDeadline)).status();
+    };
+    EXPECT_TRUE(node.Run(RunInParallel(node.runtime(), count, 64, create)).ok());
+  }
+
   size_t CountRecords() {
     size_t count = 0;
     const auto visit = [&](const ListedObject& /*object*/) { ++count; };
@@ -142,20 +156,23 @@ TEST_F(IdRecordTest, ThrottledRecordsLimitNoOtherWrite) {
 // Each directory has more than a page of records, and its live ones follow its expired ones.
 TEST_F(IdRecordTest, TheCollectorDeletesOnlyTheRecordsOfExpiredIds) {
   constexpr size_t kCountPerAge = 2400;
-  sim::SimNode& node = GetNode();
-  const IdRecord record({"a"});
-  const uint64_t now_ms = CreateId().GetTimestampMs();
-  const auto create = [&](size_t index) -> Task<Status> {
-    std::array<uint8_t, 16> bytes = node.runtime().GenerateBytes<16>();
-    bytes.back() = index / 2 % 2;
-    const OperationId id = OperationId::Create(now_ms + index % 2 * (60min / 1ms), bytes);
-    co_return (co_await record.CreateOrRead(node.pool(), id, kNoDeadline)).status();
-  };
-  ASSERT_TRUE(node.Run(RunInParallel(node.runtime(), 2 * kCountPerAge, 64, create)).ok());
+  CreateRecords(kCountPerAge, 0min);
+  CreateRecords(kCountPerAge, 60min);
   cluster_.scheduler().RunFor(kRetention - 1min);
   EXPECT_EQ(CountRecords(), 2 * kCountPerAge);
   cluster_.scheduler().RunFor(kRetention / 2);
   EXPECT_EQ(CountRecords(), kCountPerAge);
+}
+
+TEST_F(IdRecordTest, TheSweepSkipsTheRecords) {
+  CreateRecords(20'000, 600min);
+  sim::SimNode& node = GetNode();
+  const uint64_t pass_count = cluster_.GetCounters()["gc.sweep_passes"];
+  for (int count = 0; count < 6; ++count) {
+    ASSERT_THAT(Publish(node, "a", std::to_string(count)), IsCommitted());
+    ASSERT_TRUE(node.Run(node.core().RunCollector({}, kNoDeadline)).ok());
+  }
+  EXPECT_GT(cluster_.GetCounters()["gc.sweep_passes"], pass_count);
 }
 
 }  // namespace
