@@ -264,3 +264,28 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | The load simulator gives a log 256 connections of its own instead of a share of 128 | Another model; not reviewed | [It follows the S3 client](bugs/short_outage_blocks_busy_log.md). The new scenario fails with 128 of its own. |
 | `ASlowNetworkCausesNoFence` has a new name, and also requires that the leases end | Stricter | [The bug is fixed](bugs/claims_stay_early_on_slow_network.md). |
 | The mutant `copy_of_unproven_carrier` has another anchor | Equal; not reviewed | The line is gone. |
+
+## The checks that 0.5.0 had weakened, in 0.6.0
+
+| Check | State |
+|---|---|
+| `deed bench` bounds and deletes its uploads | Restored. The workload of the fault runs turns off both. |
+| `ASlowNetworkEndsTheLeasesWithoutAFence` | Deleted with [the claim lease](bugs/known_k13_restored_witness_misses_reused_id.md). |
+| `recovery_s` of bursts and outages | Replaced by two enforced ratios, after [a review](test-review-fleet-and-features.md#repairs). The old targets were never enforced. |
+| Retries of the multipart calls of 0.2 | Not restored. They get 400, and the changelog has the upgrade step. |
+| The history checker spares a log's last 20 segments | Not restored, while lost last segments are a known issue. |
+| The history checker's expired feeds and unnamed parts | Kept. They apply only to transfers, for which the manual permits them. |
+| `view_lacks_part` skips restores | Kept. A time selects one of several states, so that planted fault need not be one. |
+| The load check excuses a missing catalog run | Restored. That very run must have been released during the load. |
+| The damage oracle after a takeover, a view's reference in another shard, and gateway writes without an id | Kept. The first requires all parts instead, the second follows S117, and the third is a known issue. |
+| Continuations and mixed generations of format 3 | Not restored in the simulator, since no code writes them. Sample pools test them. |
+| The snapshot of 600,000 parts | Restored as `snapshot_of_large_table_times_out`. |
+| Scenarios with `--split-load 1500` | Kept. They have their original options and limits, and further scenarios have the default. |
+| `shutdown_s` of `idle_namespaces`, `recovery_s` of `limited_links_paused_shard_leader` | Not restored. They hold only in most seeds. |
+| `./run mutants` | See [the run on 0.6.0](mutation-check.md#the-run-on-060). |
+| CI omits the fixed reproductions and the upgrade tests | Still so. On 6b1a7d9c, 542 of those scripts passed in 23 minutes. One lacked Ceph, one the Java SDK, and one the path of 0.4.0, which is repaired. |
+
+Of the tests that failed with some seeds, `key_write_limit`, `target_guarded_inserts`, `starved_machine` and `throttled_bucket_settled` pass seeds 2 to 8 on 6b1a7d9c.
+The slow store path is [traced](bugs/slow_witness_ends_degradation.md).
+
+The differential test of DuckDB fails in about 1 of 200 new seeds, because DuckDB's own table changes the sign of a zero. Its generator no longer draws the nested defaults that a pool refuses.

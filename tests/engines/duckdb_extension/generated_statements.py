@@ -173,7 +173,9 @@ class StatementGenerator:
         default = self.source.choice(
             ["", f" DEFAULT ({generate_literal(self.source, column.type)})"]
         )
-        if column.type.children and "JSON" in column.type.format_sql():
+        if column.type.children and re.search(
+            "JSON|' '|'NULL'", column.type.format_sql() + default
+        ):
             default = ""  # Some have no exact text, and are refused.
         yield f"ALTER TABLE {table} ADD COLUMN {column.name} {column.type.format_sql()}{default}"
 
