@@ -9,8 +9,6 @@
 **Fix (S151).** Such a share compares its own parts. It reserves the sequences up to the next multiple of 2^32, since it cannot read the greatest one of the export.
 A share that chooses an offset stores it in an import marker of the export, from which the others read it.
 
-**Rejected.** An offset whenever the target has a part in the range of the export: the exports of two prefixes of one table would then get different offsets.
-
-**What remains.** If only a later share has a colliding part, only it and the following ones get the offset. The sequences are then unique, but not in the order of the source.
+**Later fix.** The first share now [decides for all](separate_share_without_collision_gets_no_offset.md).
 
 **Test.** `test_shares_on_separate_disks_add_one_offset`.

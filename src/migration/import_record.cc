@@ -292,13 +292,14 @@ Result<Put> ImportRecord::CreateMarker(std::string_view name) const {
   return Put{marker_namespace_, GetMarkerName(name), std::move(upload)};
 }
 
-Task<Result<uint64_t>> ImportRecord::ReadSequenceOffset(std::string export_id) const {
-  const std::string prefix = GetOffsetMarkerPrefix(export_id);
-  uint64_t max_offset = 0;
+Task<Result<std::optional<uint64_t>>> ImportRecord::ReadSequenceOffset(
+    std::string source_id) const {
+  const std::string prefix = GetOffsetMarkerPrefix(source_id);
+  std::optional<uint64_t> max_offset;
   const auto add_marker = [&](const PartInfo& marker) {
     // The suffix of a retired marker is no number.
     if (uint64_t offset = 0; absl::SimpleAtoi(marker.name.substr(prefix.size()), &offset)) {
-      max_offset = std::max(max_offset, offset);
+      max_offset = std::max(max_offset.value_or(0), offset);
     }
     return Status();
   };
@@ -307,16 +308,16 @@ Task<Result<uint64_t>> ImportRecord::ReadSequenceOffset(std::string export_id) c
   co_return max_offset;
 }
 
-Task<Status> ImportRecord::StoreSequenceOffset(std::string export_id, uint64_t offset) const {
-  const std::string name = GetOffsetMarkerPrefix(export_id) + std::to_string(offset);
+Task<Status> ImportRecord::StoreSequenceOffset(std::string source_id, uint64_t offset) const {
+  const std::string name = GetOffsetMarkerPrefix(source_id) + std::to_string(offset);
   return CommitMarkers(node_, {Put{.namespace_name = marker_namespace_,
                                    .name = name,
                                    .ignore_existing = true,
                                    .is_empty = true}});
 }
 
-std::string ImportRecord::GetOffsetMarkerPrefix(const std::string& export_id) const {
-  return GetMarkerName(export_id) + "-offset-";
+std::string ImportRecord::GetOffsetMarkerPrefix(const std::string& source_id) const {
+  return GetMarkerName(source_id) + "-offset-";
 }
 
 Task<Result<ImportRecord::MarkerStates>> ImportRecord::ListMarkerStates() const {

@@ -92,10 +92,10 @@ class ImportRecord {
   // Returns a mutation that is refused if the marker exists.
   Result<Put> CreateMarker(std::string_view name) const;
 
-  // The sequence offset of an export is in the name of a marker, since a backup copies only those.
-  // Returns the highest one since the last restart, or 0.
-  Task<Result<uint64_t>> ReadSequenceOffset(std::string export_id) const;
-  Task<Status> StoreSequenceOffset(std::string export_id, uint64_t offset) const;
+  // The sequence offset of a source is in the name of a marker, since a backup copies only those.
+  // Returns the highest one since the last restart, if any.
+  Task<Result<std::optional<uint64_t>>> ReadSequenceOffset(std::string source_id) const;
+  Task<Status> StoreSequenceOffset(std::string source_id, uint64_t offset) const;
 
   // By HashPartName: true if the name has only a retired marker.
   using MarkerStates = std::unordered_map<size_t, bool>;
@@ -111,7 +111,7 @@ class ImportRecord {
   using MarkerVersions = std::map<std::string, std::string>;  // By name.
 
   std::string GetMarkerName(std::string_view name) const;
-  std::string GetOffsetMarkerPrefix(const std::string& export_id) const;
+  std::string GetOffsetMarkerPrefix(const std::string& source_id) const;
   // Omits the table markers.
   Task<Result<MarkerVersions>> ListMarkers() const;
   // Removes those of `markers` that `forgotten_names` has, and retires the others.

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <ranges>
+#include <string>
 #include <unordered_map>
 #include <utility>
 #include <vector>
@@ -45,14 +46,19 @@ class ImportSequencePlanner {
     claims_.SetRun(scope_.summary.table_id,
                    fmt::format("{} {} {} {}", scope_.summary.id, scope_.share.number,
                                scope_.share.count, options_.selection.prefix));
+    const std::string target_id =
+        (co_await node_.DescribePool()).id + "/" + options_.namespace_name;
+    is_divided_ = scope_.summary.has_shares && scope_.summary.table_id != target_id;
     // Only a comparison that follows the reservation and the claim of its offset counts.
     for (std::optional<uint64_t> claimed_offset;;) {
       DEED_CO_ASSIGN_OR_RETURN(const Comparison comparison, co_await CompareParts());
       const uint64_t offset = comparison.offset;
-      if (offset > comparison.stored_offset) {
-        DEED_CO_RETURN_IF_ERROR(co_await record_.StoreSequenceOffset(scope_.summary.id, offset));
+      const bool is_final = !comparison.has_pending_parts || offset == claimed_offset;
+      if (offset != comparison.stored_offset &&
+          (offset > 0 || (is_divided_ && offset == claimed_offset))) {
+        DEED_CO_RETURN_IF_ERROR(co_await record_.StoreSequenceOffset(GetSourceId(), offset));
       }
-      if (!comparison.has_pending_parts || offset == claimed_offset) {
+      if (is_final) {
         co_return ImportSequences{offset, offset + max_sequence_};
       }
       // A new offset is far above the index. Its reservation would raise that of other shares.
@@ -74,11 +80,17 @@ class ImportSequencePlanner {
 
   struct Comparison {
     uint64_t offset = 0;
-    uint64_t stored_offset = 0;  // That of the export's marker.
-    uint64_t index = 0;          // The greatest version index of the namespace.
+    std::optional<uint64_t> stored_offset = {};  // That of the source's marker.
+    uint64_t index = 0;                          // The greatest version index of the namespace.
     bool has_pending_parts = false;
     bool is_new_offset = false;
   };
+
+  // A share on its own disk recognizes neither the parts of the other shares, nor those of an
+  // export of another prefix. So all divided exports of one table have one offset.
+  std::string GetSourceId() const {
+    return is_divided_ ? scope_.summary.table_id : scope_.summary.id;
+  }
 
   Task<Status> ReadExport(Source& source) {
     const auto add_part = [this](PlainPart part, Status /*error*/) -> Task<Status> {
@@ -126,10 +138,12 @@ class ImportSequencePlanner {
       DEED_CO_ASSIGN_OR_RETURN(markers, co_await record_.ListMarkerStates());
     }
     // The parts with the offset may have been merged, or may be those of another disk.
-    DEED_CO_ASSIGN_OR_RETURN(const uint64_t stored_offset,
-                             co_await record_.ReadSequenceOffset(scope_.summary.id));
+    DEED_CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> stored_offset,
+                             co_await record_.ReadSequenceOffset(GetSourceId()));
 
-    uint64_t offset = stored_offset;
+    uint64_t offset = stored_offset.value_or(0);
+    // It then decides for all shares, which may have any sequence in the range.
+    bool is_first_share = is_divided_ && scope_.summary.lacks_indexes && !stored_offset;
     std::ranges::sort(assigned_sequences);
     std::vector<uint64_t> pending_sequences;
     std::vector<uint64_t> later_sequences;  // Of the absent parts of other prefixes.
@@ -140,6 +154,7 @@ class ImportSequencePlanner {
         is_pending = part.has_prefix && options_.overwrites;
         const bool is_imported = IsImportedSequence(stored->second, part.sequence);
         offset = std::max(offset, is_imported ? stored->second - part.sequence : 0);
+        is_first_share = is_first_share && !is_imported;
         if (is_imported || is_pending) {
           stored_sequences.erase(stored);
         }
@@ -154,7 +169,9 @@ class ImportSequencePlanner {
 
     std::ranges::sort(pending_sequences);
     const auto is_repeated = [&](uint64_t sequence) {
-      return sequence > offset && std::ranges::binary_search(pending_sequences, sequence - offset);
+      return sequence > offset &&
+             (is_first_share ? sequence - offset <= max_sequence_
+                             : std::ranges::binary_search(pending_sequences, sequence - offset));
     };
     const auto is_assigned = [&](uint64_t sequence) {
       return std::ranges::binary_search(assigned_sequences, sequence + offset);
@@ -194,6 +211,7 @@ class ImportSequencePlanner {
   const ImportOptions& options_;
   SequenceClaims& claims_;
   std::vector<ExportedPart> parts_;
+  bool is_divided_ = false;    // The export has several shares, and is from another table.
   uint64_t max_sequence_ = 0;  // Of `parts_`.
 };
 

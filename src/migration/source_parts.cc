@@ -334,8 +334,10 @@ Task<Result<ExportSummary>> SummarizeExport(Runtime& runtime, Source& source) {
   }
   DEED_CO_ASSIGN_OR_RETURN(const ExportSettings settings,
                            co_await ReadExportSettings(runtime, source, listing));
-  ExportSummary summary{
-      .id = settings.id, .has_prefix = settings.has_prefix, .table_id = settings.table_id};
+  ExportSummary summary{.id = settings.id,
+                        .has_prefix = settings.has_prefix,
+                        .has_shares = settings.share_count > 1,
+                        .table_id = settings.table_id};
   for (Share share{1, settings.share_count}; share.number <= share.count; ++share.number) {
     summary.lacks_indexes = summary.lacks_indexes || !listing.contains(GetIndexKey(share));
   }

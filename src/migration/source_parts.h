@@ -27,6 +27,7 @@ struct ExportSummary {
   std::string id;              // Empty for an export of version 0.3.
   bool lacks_indexes = false;  // Some shares are on other disks, or are unfinished.
   bool has_prefix = false;
+  bool has_shares = false;
   std::string table_id = {};  // The pool id, if it is known, and the namespace.
 };
 

@@ -129,12 +129,12 @@ def test_import_reserves_its_sequences_before_its_first_part(cluster, namespace,
     assert list_sequences(cluster, target)["own"] > max(expected.values())
 
 
-def export_to_separate_disks(cluster, namespace, tmp_path):
+def export_to_separate_disks(cluster, namespace, tmp_path, *options):
     """Returns the arguments that import each of two shares."""
     view_id = run_json(cluster, "view", "open", namespace)["view_id"]
     shares = [(tmp_path / f"disk{number}", "--share", f"{number}/2") for number in (1, 2)]
     for share in shares:
-        cluster.run_deed("export", namespace, *share, "--view", view_id)
+        cluster.run_deed("export", namespace, *share, "--view", view_id, *options)
     return shares
 
 
@@ -152,6 +152,31 @@ def test_shares_on_separate_disks_add_one_offset(cluster, namespace, tmp_path, h
     (offset,) = {sequences[name] - sequence for name, sequence in source.items()}
     assert (offset > 0) == has_own_parts
     assert sequences["later0"] > sequences["p16"]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_first_share_on_its_own_disk_decides_for_all(cluster, namespace, tmp_path, step):
+    target = namespace + ".copy"
+    source = {f"p{index}": 1000 * index for index in range(1, 17)}
+    publish_with_sequences(cluster, namespace, source)
+    publish_with_sequences(cluster, target, {"own": 8000})
+    for share in export_to_separate_disks(cluster, namespace, tmp_path)[::step]:
+        cluster.run_deed("import", target, *share, "--first-import")
+    sequences = list_sequences(cluster, target)
+    (offset,) = {sequences[name] - sequence for name, sequence in source.items()}
+    assert offset > 8000
+
+
+@pytest.mark.parametrize("suffix", ["", ".copy"])
+def test_prefixes_on_separate_disks_keep_their_sequences(cluster, namespace, tmp_path, suffix):
+    source = {f"{'ab'[index % 2]}{index}": index for index in range(1, 33)}
+    publish_with_sequences(cluster, namespace, source)
+    for prefix in "ab":
+        shares = export_to_separate_disks(cluster, namespace, tmp_path / prefix, "--prefix", prefix)
+        cluster.run_deed("drop", namespace, "--prefix", prefix)
+        for share in shares:
+            cluster.run_deed("import", namespace + suffix, *share, "--if-removed", "import")
+    assert list_sequences(cluster, namespace + suffix) == source
 
 
 def test_shares_on_separate_disks_restart(cluster, namespace, tmp_path):

@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+"""docs/tables.md: a copy adds one offset to all its sequences (SEQ3).
+
+Two prefixes of a table have an export each. Only the second repeats a sequence of the target, and
+it has the older part. With --control, one export has both prefixes.
+"""
+
+from _backup import IS_CONTROL, OperatorDeployment, list_parts, put_part, run_main
+from _deployment import report_findings
+
+
+def main():
+    with OperatorDeployment() as deployment:
+        node = deployment.start_node("server")
+        for namespace, name in (("s", "p_old"), ("s", "p_new"), ("t", "own")):
+            put_part(node, namespace, name, {"data": b"rows"})
+        for prefix in ["p_"] if IS_CONTROL else ["p_new", "p_old"]:
+            deployment.run_json("export", "s", deployment.get_path(prefix), "--prefix", prefix)
+            deployment.run_json("import", "t", deployment.get_path(prefix), "--first-import")
+        sequences = {part["name"]: part["sequence"] for part in list_parts(node, "t")}
+    summary = f"the target has the sequences {sequences}"
+    report_findings([summary] * (sequences["p_old"] > sequences["p_new"]), summary)
+
+
+run_main(main)
