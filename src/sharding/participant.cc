@@ -242,8 +242,8 @@ class Participant {
         co_return 0;
       }
       DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
-      // The same change wakes a queued operation, which a new key lock would delay again.
-      if (follows_operation && !HasQueuedOperation()) {
+      // The same change wakes the operations that a new key lock or bulk lock would delay again.
+      if (lock.mode() != pb::ShardRequest::NAMES || (follows_operation && !HasQueuedOperation())) {
         DEED_CO_RETURN_IF_ERROR(co_await YieldToWaiters());
       }
     }

@@ -143,6 +143,17 @@ TEST_F(LockOrderTest, ConcurrentSnapshotsOfTwoTablesAllCommit) {
   });
 }
 
+TEST_F(LockOrderTest, ConcurrentSnapshotsOfBusyTablesStarveNoWrite) {
+  const BackgroundLoad load(*leader_, "a");
+  RunClients(16, [](const std::string& suffix) {
+    return Transaction{{Snapshot{"a", "a_" + suffix}, Snapshot{"b", "b_" + suffix}}};
+  });
+  EXPECT_GT(cluster_.GetCounters()["shard.briefly_locked_snapshots"], 16);
+  EXPECT_EQ(load.failed_count(), 0);
+  EXPECT_LT(load.max_latency(), 1500ms);
+  RecordProperty("max_latency_ms", static_cast<int>(load.max_latency() / 1ms));
+}
+
 TEST_F(LockOrderTest, ConcurrentChangesOfTwoNamesAllCommit) {
   RunClients(16, [](const std::string& suffix) {
     Transaction transaction{{Put{.namespace_name = "0", .name = suffix, .is_empty = true}}};
