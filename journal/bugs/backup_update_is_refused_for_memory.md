@@ -14,4 +14,5 @@ its result is built in the assembly, and the next record swaps it in. No table c
 
 **Cost.** Only in the case that failed: the table is replaced as a whole, and gets further views for the undo period.
 
-**Tests.** The script, and `test_clones_exceed_the_memory_of_their_leader`.
+**Tests.** The script, and `test_clones_exceed_the_memory_of_their_leader`. In five manual trials, a recovery completed a run that was killed while its refused switch was pending.
+The simulator does not reach this code. With `limits_source_manifests` and limits of 5 to 60 KB, its backups also failed at other transactions, probably because a single catalog block exceeded the limit.

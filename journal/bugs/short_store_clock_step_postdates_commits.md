@@ -13,7 +13,7 @@ If the date is in such a range, and the object was committed after its start, th
 
 **Cost.** Such a request queries each shard of the bucket. A client that sends the `Last-Modified` that it got needs no query. A date from its own clock that falls into a range gets 200 or 412 although the object may be unchanged.
 
-**Limits.** A shard keeps its eight largest errors. A bucket that is renamed before the overwrite leaves its ranges behind.
+**Limit.** A shard keeps its eight largest errors. A [rename](renamed_postdated_object_returns_not_modified.md) leaves them behind, and gives the objects its own time.
 
 **What remains.** A part that is committed during the error keeps its future `commit_time_ms`, so its successor has an earlier `Last-Modified`. A single node observes exactly the same when its machine is paused with its clocks, and the right time is then the other one.
 So each choice is wrong in one of the two cases. The earlier fix stays, because a paused machine is the more ordinary fault, and backdated all later commits.

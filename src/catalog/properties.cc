@@ -138,8 +138,9 @@ pb::Properties SummarizeProperties(const pb::Properties& stored) {
 }
 
 uint64_t GetTransferTimeMs(const pb::Properties& stored) {
-  return stored.transfer_time_ms() == 0 && stored.base_index() > 0 ? stored.time_ms()
-                                                                   : stored.transfer_time_ms();
+  const bool has_transfer = stored.base_index() > 0 || stored.max_transferred_index() > 0;
+  return stored.transfer_time_ms() == 0 && has_transfer ? stored.time_ms()
+                                                        : stored.transfer_time_ms();
 }
 
 void ReplaceProperties(const PartTable& parts, const pb::Properties& properties, Change& change) {

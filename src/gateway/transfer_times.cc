@@ -18,7 +18,11 @@ uint64_t GetObjectIndex(const PartInfo& part) {
 }  // namespace
 
 uint64_t BucketTransfer::GetModifiedTimeMs(const PartInfo& part) const {
-  return std::max(part.commit_time_ms, GetObjectIndex(part) > base_index ? time_ms : 0);
+  const uint64_t index = GetObjectIndex(part);
+  if (index <= base_index) {
+    return part.commit_time_ms;
+  }
+  return index <= max_index ? time_ms : std::max(part.commit_time_ms, time_ms);
 }
 
 Task<Result<BucketTransfer>> TransferCache::FindTransfer(PoolClient client, std::string bucket,
@@ -32,7 +36,8 @@ Task<Result<BucketTransfer>> TransferCache::FindTransfer(PoolClient client, std:
     co_return entry->second.transfer;
   }
   DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties, co_await client.ReadProperties(bucket));
-  const BucketTransfer transfer{properties.base_index(), GetTransferTimeMs(properties)};
+  const BucketTransfer transfer{properties.base_index(), GetTransferTimeMs(properties),
+                                properties.max_transferred_index()};
   if (entries_.size() >= kMaxCachedBucketCount) {
     entries_.clear();
   }

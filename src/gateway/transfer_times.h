@@ -13,10 +13,12 @@ namespace deed {
 // The latest transfer into a bucket.
 struct BucketTransfer {
   // A transfer keeps the commit time of a part, which may precede that of the part it replaces.
+  // It may also be postdated, which only the timeline of its source shows (S83).
   uint64_t GetModifiedTimeMs(const PartInfo& part) const;
 
   uint64_t base_index = 0;  // The parts up to this version index precede the transfer.
   uint64_t time_ms = 0;
+  uint64_t max_index = 0;  // The later parts up to this one have arrived with it. 0 for 0.5.0.
 };
 
 // A transfer lifts its parts above all version indexes that the bucket has issued (S153). So a read
