@@ -7,7 +7,7 @@
 **Cause.** A lock that reads a manifest waits for a read proof (S17d). The try had its exclusive key lock meanwhile, so the key served about 14 tries a second, and its queue exceeded their timeouts.
 
 **Fix.** After a conflict at a key, a try first reads its sources with their proofs, under locks without keys that it releases at once. Its later locks skip the proof. If one reads other bytes, the try starts again with a proof in that shard.
-The script commits 240 transactions a second, and none is unresolved.
+The script committed 240 transactions a second in its first run. Three runs on a later commit and a loaded machine had about 80, with up to 3% unresolved. That difference is not traced.
 
 **Cost.** One more round of requests after the first conflict at a key.
 
