@@ -155,7 +155,8 @@ Task<Status> RestoreRecord::LoadParts() {
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await parts.TakePage());
     for (const PartInfo& part : page) {
       versions_[part.name] = part.version;
-      if (part.name == guard_name_ || part.name == id_name_) {
+      if (part.name == guard_name_ || part.name == id_name_ ||
+          part.name.starts_with(GetUndoGuardName())) {
         continue;
       }
       DEED_CO_ASSIGN_OR_RETURN(const pb::RestoreRun run, ParseRun(part));
@@ -521,6 +522,23 @@ void RestoreRecord::RecordCheckedTarget(std::string revision, bool was_empty) {
   checked_target_.set_conflicting_runs_digest(ComputeConflictingRunsDigest());
 }
 
+std::set<std::string> RestoreRecord::GetOwnGuardNames() const {
+  if (!run_.undoes_drop() || !request_.keeps_existing) {
+    return {};
+  }
+  // One byte of a hash bounds the size of the record. A collision only refuses a transaction.
+  const auto get_name = [this](std::string_view text) {
+    return GetUndoGuardName() + "-" + EncodeHex(ViewBytes(ComputeSha256(text)).substr(0, 1));
+  };
+  std::set<std::string> names{get_name(std::to_string(ComputeStateDigest()))};
+  for (const std::string& text : {run_.selector(), run_.call_id()}) {
+    if (!text.empty()) {
+      names.insert(get_name(text));
+    }
+  }
+  return names;
+}
+
 std::vector<Mutation> RestoreRecord::CreateRegistration() const {
   pb::RestoreRun unstarted;
   unstarted.set_call_id(run_.call_id());
@@ -530,19 +548,23 @@ std::vector<Mutation> RestoreRecord::CreateRegistration() const {
   *unstarted.mutable_revision() = run_.revision();
   unstarted.set_undoes_drop(run_.undoes_drop());
   const auto upload = std::make_shared<EmptyUpload>();
-  return {Put{.namespace_name = kRestoreNamespace,
-              .name = guard_name_,
-              .upload = upload,
-              .overwrite = true},
-          Put{.namespace_name = kRestoreNamespace,
-              .name = run_name_,
-              .upload = upload,
-              .attributes = {{kRunAttribute, unstarted.SerializeAsString()}},
-              .ignore_existing = true},  // A record of version 0.5 has runs, but no id.
-          Put{.namespace_name = kRestoreNamespace,
-              .name = id_name_,
-              .upload = upload,
-              .ignore_existing = true}};
+  const auto create_put = [&](std::string name, bool replaces) {
+    return Put{.namespace_name = kRestoreNamespace,
+               .name = std::move(name),
+               .upload = upload,
+               .overwrite = replaces,
+               .ignore_existing = !replaces};  // A record of version 0.5 has runs, but no id.
+  };
+  Put run = create_put(run_name_, /*replaces=*/false);
+  run.attributes = {{kRunAttribute, unstarted.SerializeAsString()}};
+  const std::set<std::string> own_guard_names = GetOwnGuardNames();
+  std::vector<Mutation> mutations{create_put(guard_name_, own_guard_names.empty()), std::move(run),
+                                  create_put(id_name_, /*replaces=*/false),
+                                  create_put(GetUndoGuardName(), !own_guard_names.empty())};
+  for (const std::string& name : own_guard_names) {
+    mutations.emplace_back(create_put(name, /*replaces=*/true));
+  }
+  return mutations;
 }
 
 std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> parts, bool is_last,
@@ -565,6 +587,16 @@ std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> p
                            .name = guard_name_,
                            .upload = std::make_shared<EmptyUpload>(),
                            .if_version = versions_.at(guard_name_)};
+  }
+  std::set<std::string> undo_guard_names = GetOwnGuardNames();
+  // A run that has registered in another way may lack them.
+  if (undo_guard_names.empty() ||
+      !std::ranges::all_of(undo_guard_names,
+                           [this](const std::string& name) { return versions_.contains(name); })) {
+    undo_guard_names = {GetUndoGuardName()};
+  }
+  for (const std::string& guard : undo_guard_names) {
+    mutations.emplace_back(Require{kRestoreNamespace, guard, versions_.at(guard)});
   }
   PrefixIndex index(parts);
   for (const std::vector<StoredRun>* runs : {&runs_, &unstarted_runs_}) {

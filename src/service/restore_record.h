@@ -33,7 +33,9 @@ std::string FormatSelector(const RestoreRequest& request);
 // The record of a target consists of one run for each call, and of a guard, which changes whenever
 // a call registers its run. Each transaction of a restore extends its own run, and requires the
 // versions of the guard and of the runs that concern it. So it commits only if its plan is still
-// right. A further part never changes, so its version tells the record from one that was freed.
+// right. An *independent* undo replaces undo guards instead, so that those of different drops do
+// not refuse each other. A further part never changes, so its version tells the record from one
+// that was freed.
 class RestoreRecord {
  public:
   struct NameHistory {
@@ -102,7 +104,7 @@ class RestoreRecord {
   // A run must be registered, and the record loaded after that, before its first transaction.
   bool is_registered() const {
     return versions_.contains(run_name_) && versions_.contains(guard_name_) &&
-           versions_.contains(id_name_);
+           versions_.contains(id_name_) && versions_.contains(GetUndoGuardName());
   }
   std::vector<Mutation> CreateRegistration() const;
 
@@ -122,6 +124,11 @@ class RestoreRecord {
 
   void SelectGeneration(uint64_t generation);
   std::string GetGuardName(const std::string& target_namespace) const;
+  // All independent undos replace it, and all other runs require it.
+  std::string GetUndoGuardName() const { return guard_name_ + "-undo"; }
+  // Returns the guards of this run's state and key if it is an independent undo, and otherwise
+  // none. Such an undo shares no row with that of another drop, and does not check the target.
+  std::set<std::string> GetOwnGuardNames() const;
   Task<Status> LoadParts();
   // Returns true if both runs are restarts whose sequences may be equal.
   bool MayShareSequences(const pb::RestoreRun& run) const;

@@ -49,5 +49,63 @@ TEST(ParallelRestoreTest, PrefixesOfADroppedPartitionOfASplitTableDoNotRefuseEac
   }
 }
 
+TEST(ParallelRestoreTest, ArrivingUndosOfOtherDropsStarveNoUndo) {
+  constexpr int kUndoCount = 60;
+  sim::Cluster cluster;
+  sim::SimNode& node = cluster.StartNode("n0");
+  std::vector<RestoreRequest> requests;
+  for (int index = 0; index < kUndoCount; ++index) {
+    const std::string prefix = fmt::format("{}/", index);
+    ASSERT_THAT(Publish(node, "t", prefix + "part"), IsCommitted());
+    requests.push_back({.namespace_name = "t",
+                        .to_namespace = "t",
+                        .before = Commit(node, {{Drop{"t", prefix}}}).operation_id,
+                        .prefix = prefix,
+                        .keeps_existing = true});
+  }
+  std::vector<Future<Result<RestoreProgress>>> undos;
+  for (RestoreRequest& request : requests) {
+    request.call_id = node.core().CreateOperationId();
+    undos.push_back(SpawnFuture(
+        node.tasks(), RestoreParts(node.runtime(), node.core(), nullptr, request, kNoDeadline)));
+    cluster.scheduler().RunFor(200ms);
+    constexpr size_t kMaxLaterUndoCount = 30;  // They arrive within 6 s.
+    ASSERT_TRUE(undos.size() <= kMaxLaterUndoCount ||
+                undos[undos.size() - kMaxLaterUndoCount - 1].IsReady());
+  }
+  for (const auto& undo : undos) {
+    EXPECT_EQ(node.Run(undo.Take()).status().message(), "");
+  }
+  EXPECT_EQ(ListNames(node, "t").size(), kUndoCount);
+}
+
+// Some of these pauses lie between the load of the record and the commit.
+TEST(ParallelRestoreTest, APausedUndoNoticesAnotherUndoOfItsDrop) {
+  sim::Cluster cluster({.latency = kExpressLatency});
+  sim::SimNode& node = cluster.StartNode("n0");
+  sim::SimNode& command = cluster.StartNode("command", NodeMode::kTransient);
+  ASSERT_THAT(Publish(node, ".deed-restore", "unrelated"), IsCommitted());  // So `node` leads it.
+  for (int delay_ms = 3; delay_ms <= 150; delay_ms += 3) {
+    const std::string table = fmt::format("t{}", delay_ms);
+    ASSERT_THAT(Publish(node, table, "p/source"), IsCommitted());
+    RestoreRequest request{.namespace_name = table,
+                           .to_namespace = table,
+                           .before = Commit(node, {{Drop{table, "p/"}}}).operation_id,
+                           .prefix = "p/",
+                           .keeps_existing = true};
+    const auto paused = SpawnFuture(command.tasks(), RestoreParts(command.runtime(), command.core(),
+                                                                  nullptr, request, kNoDeadline));
+    cluster.scheduler().RunFor(delay_ms * 1ms);
+    command.runtime().Pause();
+    ASSERT_TRUE(
+        node.Run(RestoreParts(node.runtime(), node.core(), nullptr, request, kNoDeadline)).ok());
+    ASSERT_THAT(Commit(node, {{Remove{table, "p/source"}, CreatePut(node, table, "p/merged")}}),
+                IsCommitted());
+    command.runtime().Resume();
+    ASSERT_TRUE(cluster.scheduler().RunUntil([&] { return paused.IsReady(); }, 1min));
+    EXPECT_THAT(ListNames(node, table), ::testing::ElementsAre("p/merged")) << delay_ms;
+  }
+}
+
 }  // namespace
 }  // namespace deed

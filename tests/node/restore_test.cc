@@ -796,7 +796,7 @@ TEST_F(RestoreTest, RecordHasNeitherNamesNorPrefixes) {
   request.start_after = GetName(7);
   const std::string last_name = Restore(request, TimePoint())->next_start_after;
   const std::vector<std::string> names = ListNames(GetNode(), kRestoreNamespace);
-  ASSERT_THAT(names, SizeIs(4));  // The guard, the id and two runs.
+  ASSERT_THAT(names, SizeIs(5));  // Two guards, the id and two runs.
   for (const std::string& name : names) {
     const Result<Part> part = GetNode().Run(GetNode().core().Resolve({kRestoreNamespace, name}));
     for (const auto& [key, value] : part->attributes) {
