@@ -6,8 +6,8 @@
 
 **Cause.** A restart forgets the markers of all shares, and needed all indexes for their names.
 
-**Fix (S104).** Such a share forgets its own names, retires the other markers, and stores a marker of the export's restart. While that one exists, the runs of this export import the names with retired markers. The next restart retires it too.
+**Fix (S104).** Such a share forgets its own names, retires the other markers, and stores a marker of the export's restart. While that one exists, the runs of this export import the names with retired markers. The restart of another source retires it too.
 
-**Cost.** A share that starts while another retires that marker and stores it again fails for its retired names, and must be repeated. An export of 0.3 has no id, so its further shares need `--if-removed import-once`.
+**Cost.** An export of 0.3 has no id, so its further shares need `--if-removed import-once`.
 
 **Test.** `test_shares_on_separate_disks_restart`.

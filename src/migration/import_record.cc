@@ -188,7 +188,7 @@ Task<Result<ImportRecord::TableState>> ImportRecord::ReadTable() {
 Task<Result<ImportRecord::MarkerVersions>> ImportRecord::ListMarkers() const {
   MarkerVersions markers;
   const auto add_marker = [&](PartInfo marker) {
-    if (!IsTableMarker(marker.name)) {
+    if (!IsTableMarker(marker.name) && !marker.name.starts_with(GetClaimPrefix())) {
       markers.emplace(std::move(marker.name), std::move(marker.version));
     }
     return Status();
@@ -199,7 +199,8 @@ Task<Result<ImportRecord::MarkerVersions>> ImportRecord::ListMarkers() const {
 }
 
 // The markers are listed first, so they are not those of a share that has just started.
-Task<Status> ImportRecord::ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_source) const {
+Task<Status> ImportRecord::ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_source,
+                                                          ExportSummary summary) const {
   DEED_CO_ASSIGN_OR_RETURN(MarkerVersions markers, co_await ListMarkers());
   DEED_CO_ASSIGN_OR_RETURN(const auto part, co_await node_.FindFirstPart(namespace_name_, {}));
   if (markers.empty() || part) {
@@ -216,7 +217,34 @@ Task<Status> ImportRecord::ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_sour
     co_return Status();
   };
   DEED_CO_RETURN_IF_ERROR(co_await visit_source(forget_part));
+  if (const std::string name = GetRestartMarkerName(summary); markers.erase(name) > 0) {
+    // Another share may have restarted just now, and have stored the offset for all.
+    std::erase_if(markers, [&](const auto& entry) {
+      return entry.first.starts_with(GetOffsetMarkerPrefix(summary.table_id));
+    });
+  } else if (!name.empty()) {
+    const Put marker{.namespace_name = marker_namespace_,
+                     .name = name,
+                     .ignore_existing = true,
+                     .is_empty = true};
+    DEED_CO_RETURN_IF_ERROR(
+        co_await CommitMarkers(node_, {CreateTableLock(namespace_name_, name), marker}));
+  }
   co_return co_await RetireMarkers(std::move(markers), std::move(forgotten_names));
+}
+
+// Returns no bytes if the source needs none.
+std::string ImportRecord::GetRestartMarkerName(const ExportSummary& summary) const {
+  return summary.has_shares && !summary.id.empty() ? GetMarkerName(summary.id) + "-restart" : "";
+}
+
+Task<Result<bool>> ImportRecord::HasRestartMarker(ExportSummary summary) const {
+  const std::string name = GetRestartMarkerName(summary);
+  if (name.empty()) {
+    co_return false;
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const auto marker, co_await node_.FindPart(marker_namespace_, name));
+  co_return marker.has_value();
 }
 
 Task<Status> ImportRecord::RetireMarkers(MarkerVersions markers,

@@ -75,8 +75,12 @@ class ImportRecord {
 
   // If the namespace has no part, as after a drop, removes the markers of the parts that
   // `visit_source` visits. The others are retired, since the source may hold merged forms of their
-  // parts.
-  Task<Status> ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_source) const;
+  // parts. A share may not know all names of its export, so it also stores a restart marker.
+  Task<Status> ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_source,
+                                              ExportSummary summary) const;
+  // Returns true if the last restart is by a share of that export. The retired markers of its names
+  // then count as removed.
+  Task<Result<bool>> HasRestartMarker(ExportSummary summary) const;
   // Gives each part of the namespace a marker, since an import under another name may have bound
   // it.
   Task<Status> MarkBoundNames() const;
@@ -112,7 +116,8 @@ class ImportRecord {
 
   std::string GetMarkerName(std::string_view name) const;
   std::string GetOffsetMarkerPrefix(const std::string& source_id) const;
-  // Omits the table markers.
+  std::string GetRestartMarkerName(const ExportSummary& summary) const;
+  // Omits the table markers and the claims.
   Task<Result<MarkerVersions>> ListMarkers() const;
   // Removes those of `markers` that `forgotten_names` has, and retires the others.
   Task<Status> RetireMarkers(MarkerVersions markers, std::set<std::string> forgotten_names) const;

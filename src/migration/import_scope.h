@@ -1,8 +1,6 @@
 // What one run of an import can know about the other shares of its source.
 #pragma once
 
-#include <string>
-
 #include "migration/selection.h"
 #include "migration/source_parts.h"
 
@@ -13,10 +11,6 @@ struct ImportScope {
   Selection SelectKnownNames() const {
     return {.share = summary.lacks_indexes ? share : Share(), .allows_empty = true};
   }
-
-  // No part can have this name. Its marker states that a share has retired the markers of the
-  // others instead of removing them.
-  std::string GetRestartName() const { return '\0' + ("restart " + summary.id); }
 
   Share share;
   ExportSummary summary = {};

@@ -6,7 +6,6 @@
 
 #include "base/errors.h"
 #include "catalog/drop_history.h"
-#include "copy/outcome_status.h"
 #include "copy/part_uploader.h"
 #include "copy/verifying_sink.h"
 #include "format/shards.pb.h"
@@ -53,37 +52,23 @@ Task<Status> PartImporter::Start() {
       return VisitSourceParts(node_.runtime(), source_, options_.part_depth, all_names,
                               options_.checks_md5, std::move(visit));
     };
-    DEED_CO_RETURN_IF_ERROR(co_await record_.ForgetSourceIfNamespaceIsEmpty(visit_source));
+    DEED_CO_RETURN_IF_ERROR(
+        co_await record_.ForgetSourceIfNamespaceIsEmpty(visit_source, scope_.summary));
   }
   // The parts are listed first, so the markers include those of a share that has just started.
   DEED_CO_ASSIGN_OR_RETURN(const auto part,
                            co_await node_.FindFirstPart(options_.namespace_name, {}));
   was_namespace_empty_ = !part;
-  scope_.imports_retired_names = options_.removed_part_policy == RemovedPartPolicy::kImportOnce;
-  DEED_CO_RETURN_IF_ERROR(co_await ShareRestart());
+  DEED_CO_ASSIGN_OR_RETURN(const bool has_restart,
+                           co_await record_.HasRestartMarker(scope_.summary));
+  scope_.imports_retired_names =
+      has_restart || options_.removed_part_policy == RemovedPartPolicy::kImportOnce;
   DEED_CO_ASSIGN_OR_RETURN(has_table_marker_, co_await record_.BelongsToTable());
   is_record_complete_ = has_table_marker_ || was_namespace_empty_ || options_.is_first_import;
   if (options_.is_first_import && !was_namespace_empty_) {
     DEED_CO_RETURN_IF_ERROR(co_await record_.MarkBoundNames());
     DEED_CO_RETURN_IF_ERROR(co_await CommitTableMarker());
   }
-  co_return Status();
-}
-
-Task<Status> PartImporter::ShareRestart() {
-  if (scope_.summary.id.empty()) {
-    co_return Status();
-  }
-  const std::string name = scope_.GetRestartName();
-  if (options_.restarts && was_namespace_empty_ && scope_.summary.lacks_indexes) {
-    DEED_CO_ASSIGN_OR_RETURN(Put marker, record_.CreateMarker(name));
-    marker.ignore_existing = true;
-    scope_.imports_retired_names = true;
-    co_return RequireCommit(co_await node_.Commit({std::move(marker)}));
-  }
-  DEED_CO_ASSIGN_OR_RETURN(const bool has_marker,
-                           co_await node_.RunWithRetries([&] { return record_.HasMarker(name); }));
-  scope_.imports_retired_names = scope_.imports_retired_names || has_marker;
   co_return Status();
 }
 

@@ -44,8 +44,6 @@ class PartImporter {
   // Returns true if an absent name is skipped, and false if it is imported.
   Task<Result<bool>> IsAbsentNameSkipped(const std::string& name, bool has_marker) const;
   Task<Status> ReadTable();
-  // Tells the other shares of a restart, or learns of theirs.
-  Task<Status> ShareRestart();
   // Precedes the first marker of a part, so an import that binds none changes nothing.
   Task<Status> CommitTableMarker();
   // Fails if the parts must not be bound under the properties that were read last.

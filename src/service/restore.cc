@@ -423,15 +423,25 @@ class Restorer {
 
   // Without a prefix, the order of the names puts the data parts first.
   Task<Status> CheckIdentityParts(std::span<const AbsentPart> parts) {
-    const auto identity = std::ranges::find_if(parts, [this](const AbsentPart& part) {
-      return IsIdentityPartName(part.info.name) && part.info.size == 0 &&
-             part.info.name != request_.prefix;
-    });
-    if (request_.prefix.empty() || identity == parts.end()) {
+    ResolveRequest candidates{request_.namespace_name, {}, request_.timeout};
+    for (const AbsentPart& part : parts) {
+      if (!request_.prefix.empty() && IsIdentityPartName(part.info.name) && part.info.size == 0 &&
+          part.info.name != request_.prefix) {
+        candidates.parts.push_back({part.info.name, part.info.version});
+      }
+    }
+    if (candidates.parts.empty()) {
       co_return Status();
     }
-    co_return co_await RequireDataParts(runtime_, core_, request_, report_.revision,
-                                        identity->info.name);
+    DEED_CO_ASSIGN_OR_RETURN(const ResolvedParts resolved,
+                             co_await core_.ResolveParts(std::move(candidates)));
+    for (const std::optional<Part>& part : resolved) {
+      if (part && part->files.empty()) {
+        co_return co_await RequireDataParts(runtime_, core_, request_, report_.revision,
+                                            part->info.name);
+      }
+    }
+    co_return Status();
   }
 
   // Version 0.4 kept no history of drops, so an absent name is not known to be merged.

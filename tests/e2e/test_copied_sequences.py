@@ -179,6 +179,23 @@ def test_prefixes_on_separate_disks_keep_their_sequences(cluster, namespace, tmp
     assert list_sequences(cluster, namespace + suffix) == source
 
 
+def test_later_restart_of_a_share_keeps_the_markers_of_the_first(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory")
+    publish_with_sequences(cluster, "source", {f"p{index}": index for index in range(1, 17)})
+    shares = export_to_separate_disks(cluster, "source", tmp_path)
+    for share in shares:
+        cluster.run_deed("import", "t", *share)
+    cluster.run_deed("drop", "t")
+    listings = []
+    for share in shares:
+        options = ("--restart", "--prefix", "absent", "--allow-empty")
+        cluster.run_deed("import", "t", *share, *options)
+        parts = run_json(cluster, "ls", "~deed-import")["parts"]
+        listings.append([part for part in parts if part["name"].endswith("-restart")])
+    assert len(listings[0]) == 1
+    assert listings[1] == listings[0]  # A share that starts meanwhile always finds it.
+
+
 def test_shares_on_separate_disks_restart(cluster, namespace, tmp_path):
     target = namespace + ".copy"
     source = {f"p{index}": index for index in range(1, 17)}

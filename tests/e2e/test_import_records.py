@@ -283,6 +283,14 @@ def test_identity_part_follows_all_prefixes(cluster, namespace, tmp_path, comman
     assert node.list_names(f"{namespace}.partial") == ["table/1"]
 
 
+def test_empty_object_is_no_identity_part(cluster, namespace):
+    node, target = cluster.nodes[0], f"{namespace}.copy"
+    publish_parts(node, namespace, {"data/1": {"f": b"1"}, "table/_SUCCESS": {"_SUCCESS": b""}})
+    options = ("--revision", run_json(cluster, "view", "open", namespace)["revision"])
+    cluster.run_deed("restore", namespace, *options, "--to", target, "--prefix", "table/")
+    assert node.list_names(target) == ["table/_SUCCESS"]
+
+
 def test_identity_part_of_an_exported_prefix_needs_its_name(cluster, namespace, tmp_path):
     export_table_with_identity(cluster, namespace, tmp_path / "export")
     run_json(cluster, "export", namespace, tmp_path / "identity", "--prefix", "table/")
