@@ -19,10 +19,10 @@ uint64_t GetObjectIndex(const PartInfo& part) {
 
 uint64_t BucketTransfer::GetModifiedTimeMs(const PartInfo& part) const {
   const uint64_t index = GetObjectIndex(part);
-  if (index <= base_index) {
+  if (index <= base_index || (max_index > 0 && index > max_index)) {
     return part.commit_time_ms;
   }
-  return index <= max_index ? time_ms : std::max(part.commit_time_ms, time_ms);
+  return max_index > 0 ? time_ms : std::max(part.commit_time_ms, time_ms);
 }
 
 Task<Result<BucketTransfer>> TransferCache::FindTransfer(PoolClient client, std::string bucket,
