@@ -22,5 +22,5 @@ The search also ignored the former runs, which still had the parts in the script
 
 **What has no fix.** If release 0.5.0 itself has compacted the runs and has let its former runs expire, no object has the name or the manifest of a hidden part at the upgrade. Only a backup restores it.
 
-**Tests.** The script, and in `PendingDropTest`: `NoCompactionForgetsAHiddenPart`, `ASplitKeepsTheFormerRunsOfHiddenParts`, `ARenameKeepsTheFormerRunsOfHiddenParts`, `NoRebuildOfTheIndexFreesAHiddenPart`
-and `TheRunsOfAnEarlierJoinAreReleasedOnceTheyHideNoPart`.
+**Tests.** The script, and in `PendingDropTest`: `NoCompactionForgetsAHiddenPart`, `ASplitKeepsTheFormerRunsOfHiddenParts`, `ARenameKeepsTheFormerRunsOfHiddenParts`, `NoRebuildOfTheIndexFreesAHiddenPart`,
+`TheRunsOfAnEarlierJoinAreReleasedOnceTheyHideNoPart` and `TheFormerRunsOfAnEarlierJoinExpireIfTheyHideNoPart`.

@@ -8,8 +8,10 @@
 #include "base/name_hash.h"
 #include "catalog/drop_history.h"
 #include "catalog/internal_parts.h"
+#include "catalog/restore_history.h"
 #include "catalog/run_inheritance.h"
 #include "catalog/stored_cursor.h"
+#include "catalog/view_parts.h"
 #include "sorted/bloom_filter.h"
 
 namespace deed {
@@ -69,31 +71,46 @@ NameEntries FindNameEntries(const PartTable& table, const std::string& name, Blo
   return entries;
 }
 
-// The drops of a shard that would have removed a hidden part, although no purge could find it.
-struct LaterDrops {
-  bool Covers(const pb::CatalogRun& run, const std::string& name) const {
-    // The first entry of a full history stands for unknown prefixes.
-    for (int entry = history.indexes_size() < kMaxDropHistorySize ? 0 : 1;
-         entry < history.indexes_size(); ++entry) {
-      if (const uint64_t index = history.indexes(entry);
-          index > run.inheritance().bound_index() && index <= max_index &&
-          HasPrefixWithDigest(name, history.prefix_digests(entry))) {
-        return true;
-      }
+// Returns the drops of the shard that no undo has followed or can follow. An undo omits the hidden
+// parts, so they must stay for a repair.
+pb::DropHistory ListFinalDrops(const NamespaceState& state) {
+  std::set<uint64_t> undoable_indexes;
+  VisitViews(state.part_table(), [&](const PartPointer& /*part*/, const pb::View& view) {
+    undoable_indexes.insert(view.drop().position());
+  });
+  const uint64_t restore_index = ReadRestoreHistory(state).records().index();
+  const pb::DropHistory& history = state.timeline().message().drops();
+  pb::DropHistory drops;
+  // The first entry of a full history stands for unknown prefixes.
+  for (int entry = history.indexes_size() < kMaxDropHistorySize ? 0 : 1;
+       entry < history.indexes_size(); ++entry) {
+    if (const uint64_t index = history.indexes(entry);
+        index > restore_index && !undoable_indexes.contains(index)) {
+      drops.add_indexes(index);
+      drops.add_prefix_digests(history.prefix_digests(entry));
     }
-    return false;
   }
+  return drops;
+}
 
-  const pb::DropHistory& history;
-  uint64_t max_index = UINT64_MAX;
-};
+// A drop after the join would have removed the part, although its purge could not find it.
+bool IsDroppedAfterJoin(const pb::DropHistory& drops, const pb::CatalogRun& run,
+                        const std::string& name) {
+  for (int entry = 0; entry < drops.indexes_size(); ++entry) {
+    if (drops.indexes(entry) > run.inheritance().bound_index() &&
+        HasPrefixWithDigest(name, drops.prefix_digests(entry))) {
+      return true;
+    }
+  }
+  return false;
+}
 
 // Requires that a shadow hides the name of `entries`.
-PartPointer SelectHiddenPart(const NameEntries& entries, const LaterDrops& drops) {
+PartPointer SelectHiddenPart(const NameEntries& entries, const pb::DropHistory& drops) {
   for (const auto& [entry, run] : entries.own_entries) {
     if (entry.part != nullptr) {
       return entries.has_misplaced_entry && IsUnfilteredShare(*run) &&
-                     !drops.Covers(*run, entry.name)
+                     !IsDroppedAfterJoin(drops, *run, entry.name)
                  ? entry.part
                  : nullptr;
     }
@@ -104,7 +121,7 @@ PartPointer SelectHiddenPart(const NameEntries& entries, const LaterDrops& drops
   return nullptr;
 }
 
-Task<Status> AddHiddenParts(CatalogReader& reader, PartTable table, LaterDrops drops,
+Task<Status> AddHiddenParts(CatalogReader& reader, PartTable table, pb::DropHistory drops,
                             size_t max_count, std::vector<PartPointer>& parts) {
   std::vector<std::string> names;
   const auto check_names = [&](std::vector<PartPointer> /*bound_parts*/) -> Task<Status> {
@@ -162,21 +179,18 @@ Task<Result<std::vector<PartPointer>>> FindHiddenParts(CatalogReader& reader,
                                                        const NamespaceState& state,
                                                        size_t max_count) {
   // `state` may advance during the reads.
-  const pb::DropHistory history = state.timeline().message().drops();
   const std::vector<PartPointer> control_parts = ListHidingFormerRuns(state.part_table());
   std::vector<PartPointer> parts;
   if (GetLastHidingTier(state.part_table()) > 0) {
-    DEED_CO_RETURN_IF_ERROR(
-        co_await AddHiddenParts(reader, state.part_table(), {history}, max_count, parts));
+    DEED_CO_RETURN_IF_ERROR(co_await AddHiddenParts(reader, state.part_table(),
+                                                    ListFinalDrops(state), max_count, parts));
   }
   for (const PartPointer& control_part : control_parts) {
     pb::FormerRuns former;
     ParseControlPart(*control_part, former);
-    // The drops from a transfer onwards do not apply to the parts that have left with it.
-    const LaterDrops drops{history,
-                           former.has_transfer() ? former.transfer().max_index() : UINT64_MAX};
+    // Only the shards that have inherited these runs know whether a drop was undone.
     const Status status =
-        co_await AddHiddenParts(reader, LoadRunSet(former.run_set()), drops, max_count, parts);
+        co_await AddHiddenParts(reader, LoadRunSet(former.run_set()), {}, max_count, parts);
     DEED_CO_RETURN_IF_ERROR(IsDamage(status.code()) ? Status() : status);
   }
   co_return parts;

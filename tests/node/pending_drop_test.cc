@@ -391,7 +391,7 @@ TEST_F(PendingDropTest, FsckNamesTheHiddenPartsThatNoLaterChangeHasReplaced) {
   EXPECT_THAT(FindHiddenNames(), ElementsAre("p0000", "p0001", "r0000", "r0001"));
   InsertParts("table", "p", 1);
   InsertParts("table", "r", 1);
-  ASSERT_THAT(Commit(*node_, {{Drop{"table", "p"}}}), IsCommitted());
+  ASSERT_THAT(Commit(*node_, {{Drop{"table", "p", /*is_permanent=*/true}}}), IsCommitted());
   EXPECT_THAT(FindHiddenNames(), ElementsAre("r0001"));
 }
 
@@ -411,6 +411,7 @@ TEST_F(PendingDropTest, NoCompactionForgetsAHiddenPart) {
   }
   RunFor(10min);
   EXPECT_GT(GetCounter("catalog.compactions"), 0);
+  ASSERT_NE(GetShard("table", 0), nullptr);
   EXPECT_LT(GetShard("table", 0)->state().part_table().runs().tiers().size(), 12);
   EXPECT_FALSE(node_
                    ->Run(GetOwnLog().catalog_maintainer().RewriteShard(GetOwnLog().GetSession(),
@@ -455,13 +456,37 @@ TEST_F(PendingDropTest, NoRebuildOfTheIndexFreesAHiddenPart) {
 TEST_F(PendingDropTest, TheRunsOfAnEarlierJoinAreReleasedOnceTheyHideNoPart) {
   InsertParts("table", "q", 100);
   HideParts(InsertParts("table", "p", 2), /*flushes_shadows=*/true);
-  ASSERT_TRUE(MayHaveHiddenParts(*GetShard("table", 0)));
+  const ShardLeaderPointer shard = GetShard("table", 0);
+  ASSERT_TRUE(MayHaveHiddenParts(*shard));
   InsertParts("table", "p-visible", 1);  // A drop without a part logs no change.
-  ASSERT_THAT(Commit(*node_, {{Drop{"table", "p"}}}), IsCommitted());
-  ASSERT_THAT(Commit(*node_, {{RenameNamespace{"table", "other"}}}), IsCommitted());
-  RunFor(10min);
-  EXPECT_EQ(GetCounter("catalog.expired_former_runs"), 1);
+  ASSERT_THAT(Commit(*node_, {{Drop{"table", "p", /*is_permanent=*/true}}}), IsCommitted());
+  RunFor(6min);
+  EXPECT_FALSE(MayHaveHiddenParts(*shard));
   EXPECT_THAT(FindHiddenNames(), IsEmpty());
+}
+
+TEST_F(PendingDropTest, TheFormerRunsOfAnEarlierJoinExpireIfTheyHideNoPart) {
+  InsertParts("table", "q", 100);
+  HideParts({"other"}, /*flushes_shadows=*/true);
+  ASSERT_THAT(Commit(*node_, {{RenameNamespace{"table", "other"}}}), IsCommitted());
+  RunFor(2min);
+  EXPECT_EQ(GetCounter("catalog.hidden_part_scans"), 2);
+  EXPECT_EQ(GetCounter("catalog.expired_former_runs"), 1);
+}
+
+TEST_F(PendingDropTest, ADropThatIsUndoneKeepsTheHiddenParts) {
+  cluster_.CloseNode(*node_);
+  cluster_.default_config().options.collector.undo_period = 8min;
+  node_ = &cluster_.StartNode("node");
+  InsertParts("table", "q", 100);
+  HideParts(InsertParts("table", "p", 2), /*flushes_shadows=*/true);
+  const Drop drop{"table"};
+  const Outcome outcome = Commit(*node_, {{drop}});
+  RunFor(6min);
+  ASSERT_TRUE(UndoDrop(drop, outcome, "table").ok());
+  RunFor(15min);
+  ASSERT_THAT(node_->Run(node_->core().ListViews("table", kNoDeadline))->drops, IsEmpty());
+  ExpectRepairOfHiddenParts();
 }
 
 TEST_F(PendingDropTest, AJoinIgnoresTheMisplacedShadowsOfTheRoot) {

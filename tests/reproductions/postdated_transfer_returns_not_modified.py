@@ -45,7 +45,7 @@ with Deployment() as deployment:
         for _ in range(10):
             put_object("/unrelated/key", b"data")
             time.sleep(0.5)
-        if IS_CONTROL == (offset_s == 0):
+        if (offset_s == 0) == IS_CONTROL:
             transfer_bucket()
     time_text = re.search("<LastModified>(.*?)<", send_gateway_request("GET", "/table")[1].decode())
     date = email.utils.format_datetime(datetime.datetime.fromisoformat(time_text[1]), usegmt=True)
