@@ -370,9 +370,11 @@ Task<Status> NodeCore::ClaimRestoreKey(OperationRequest request) {
   DEED_CO_RETURN_IF_ERROR(CheckWritable(request.home_namespace));
   NodeComponents& node = *components_;
   const auto claim = [&]() -> Task<Result<bool>> {
+    const TimePoint deadline = GetDeadline(request.timeout);
+    DEED_CO_RETURN_IF_ERROR(co_await RecordRestoreKey(node.pool, request.operation_id, deadline));
     DEED_CO_RETURN_IF_ERROR(co_await deed::ClaimRestoreKey(
         {node.runtime, node.shard_maps, node.sender, node.sharded_reader}, request.home_namespace,
-        request.operation_id, GetDeadline(request.timeout)));
+        request.operation_id, deadline));
     co_return true;
   };
   co_return (co_await RunUntilClosed(claim())).status();

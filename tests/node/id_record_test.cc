@@ -117,6 +117,29 @@ TEST_F(IdRecordTest, AnOperationThatHasOnlyItsRecordCanBeAbortedInAnyOfItsNamesp
   EXPECT_THAT(ExpectOutcome(Submit({"a", "b"}, id)), IsRefused(Reason::kAborted));
 }
 
+TEST_F(IdRecordTest, AWaitInEachNamespaceOfAnAbortedOperationReportsItsRefusal) {
+  const OperationId id = CreateId();
+  ASSERT_THAT(ExpectOutcome(Abort("a", id)), IsRefused(Reason::kAborted));
+  ASSERT_THAT(ExpectOutcome(Submit({"a", "b"}, id)), IsRefused(Reason::kAborted));
+  EXPECT_THAT(ExpectOutcome(GetNode().Run(GetNode().core().WaitForOperation({"b", id, 1s}))),
+              IsRefused(Reason::kAborted));
+}
+
+TEST_F(IdRecordTest, TheKeyOfARestoreIsReservedInThePool) {
+  const auto claim_key = [&](const std::string& target, OperationId id) {
+    return GetNode().Run(GetNode().core().ClaimRestoreKey({target, id})).code();
+  };
+  const OperationId key = CreateId();
+  ASSERT_EQ(claim_key("a", key), StatusCode::kOk);
+  EXPECT_EQ(claim_key("b", key), StatusCode::kOk);
+  EXPECT_EQ(Abort("c", key).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(Submit({"c"}, key).code(), StatusCode::kOperationIdReused);
+
+  const OperationId aborted_key = CreateId();
+  ASSERT_THAT(ExpectOutcome(Abort("c", aborted_key)), IsRefused(Reason::kAborted));
+  EXPECT_EQ(claim_key("a", aborted_key), StatusCode::kOperationIdReused);
+}
+
 // An earlier release has stored no record, so a later use of the id may get it.
 TEST_F(IdRecordTest, AnOperationWithoutARecordKeepsItsOutcome) {
   for (const bool is_abort : {false, true}) {

@@ -44,6 +44,9 @@ Task<Result<std::optional<IdClaims::Denial>>> IdClaims::AcquireRecord(PoolAccess
   if (record == own_record) {
     co_return std::optional<Denial>();
   }
+  if (record.IsAbort()) {  // A wait in another namespace finds the refusal only by its claim.
+    DEED_CO_RETURN_IF_ERROR((co_await Acquire(deadline)).status());
+  }
   // The record has the effect of an abort, or of the claim of another operation.
   Denial denial;
   denial.reply.set_code(pb::Reply::OK);
@@ -241,6 +244,22 @@ void IdClaims::RecordIfUnwritten(const std::string& namespace_name, const pb::Re
   if (reply.is_namespace_unwritten()) {
     unwritten_names_.insert(namespace_name);
   }
+}
+
+Task<Status> RecordRestoreKey(PoolAccess& pool, OperationId id, TimePoint deadline) {
+  if (!NeedsIdRecord(id)) {
+    co_return Status();
+  }
+  // No namespace has that name. All restores share the record, since a key may serve several
+  // targets.
+  const IdRecord own_record(std::set{std::string()});
+  DEED_CO_ASSIGN_OR_RETURN(const IdRecord record,
+                           co_await own_record.CreateOrRead(pool, id, deadline));
+  co_return record == own_record
+      ? Status()
+      : MakeError(StatusCode::kOperationIdReused,
+                  "the key {} of the restore is aborted, or is the id of an operation",
+                  id.ToString());
 }
 
 Task<Status> ClaimRestoreKey(IdClaims::Dependencies dependencies, std::string namespace_name,

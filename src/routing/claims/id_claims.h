@@ -101,6 +101,9 @@ class IdClaims {
   std::set<std::string> unwritten_names_;
 };
 
+// S215. Fails with kOperationIdReused if `id` has the id record of an abort or an operation.
+Task<Status> RecordRestoreKey(PoolAccess& pool, OperationId id, TimePoint deadline);
+
 // Claims the key of a restore that reads or writes `namespace_name`. Fails with kOperationIdReused
 // if `id` is aborted or is that of an operation.
 Task<Status> ClaimRestoreKey(IdClaims::Dependencies dependencies, std::string namespace_name,
