@@ -8,6 +8,7 @@
 #include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/planner/extension_callback.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
+#include "extensions/duckdb/appender_guard.h"
 #include "extensions/duckdb/commit_statement.h"
 #include "extensions/duckdb/table_definition.h"
 
@@ -54,6 +55,7 @@ class ConnectionState : public ClientContextState {
     if (context.transaction.IsAutoCommit()) {
       is_adbc_transaction_ = context.GetCurrentQuery() == kAdbcBeginQuery;
     }
+    is_flushing_ = IsAppenderFlush(context);
   }
 
   using ClientContextState::TransactionRollback;
@@ -66,6 +68,11 @@ class ConnectionState : public ClientContextState {
 
   using ClientContextState::QueryEnd;
   void QueryEnd(ClientContext& context, optional_ptr<ErrorData> error) override {
+    // An error of the catalog aborts no transaction, and the destructor of an appender hides it.
+    if (std::exchange(is_flushing_, false) && error && error->HasError() &&
+        context.transaction.HasActiveTransaction() && FindUsedPool(context.ActiveTransaction())) {
+      ValidChecker::Invalidate(context.ActiveTransaction(), "The flush of an appender has failed");
+    }
     const shared_ptr<AttachedDatabase> pool = std::move(rolled_back_pool_);
     if (pool && error && error->HasError()) {
       context.transaction.SetAutoCommit(false);
@@ -80,6 +87,7 @@ class ConnectionState : public ClientContextState {
   bool is_adbc_transaction_ = false;
   bool is_reopened_ = false;                       // And it has run no statement.
   shared_ptr<AttachedDatabase> rolled_back_pool_;  // By the running statement.
+  bool is_flushing_ = false;                       // That statement is the INSERT of an appender.
 };
 
 ConnectionState& GetConnectionState(ClientContext& context) {

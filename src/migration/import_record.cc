@@ -203,7 +203,7 @@ Task<Status> ImportRecord::ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_sour
                                                           ExportSummary summary) const {
   DEED_CO_ASSIGN_OR_RETURN(MarkerVersions markers, co_await ListMarkers());
   DEED_CO_ASSIGN_OR_RETURN(const auto part, co_await node_.FindFirstPart(namespace_name_, {}));
-  if (markers.empty() || part) {
+  if (part || (markers.empty() && !summary.has_shares)) {
     co_return Status();
   }
   std::set<std::string> forgotten_names;

@@ -179,11 +179,14 @@ def test_prefixes_on_separate_disks_keep_their_sequences(cluster, namespace, tmp
     assert list_sequences(cluster, namespace + suffix) == source
 
 
-def test_later_restart_of_a_share_keeps_the_markers_of_the_first(start_cluster, tmp_path):
+@pytest.mark.parametrize("has_markers", [False, True])
+def test_later_restart_of_a_share_keeps_the_markers_of_the_first(
+    start_cluster, tmp_path, has_markers
+):
     cluster = start_cluster(1, "--in-memory")
     publish_with_sequences(cluster, "source", {f"p{index}": index for index in range(1, 17)})
     shares = export_to_separate_disks(cluster, "source", tmp_path)
-    for share in shares:
+    for share in shares if has_markers else []:
         cluster.run_deed("import", "t", *share)
     cluster.run_deed("drop", "t")
     listings = []

@@ -109,8 +109,12 @@ def append_invalid_utf8(attach_sql):
     return append_text(attach_sql, b"\xff", b"SELECT 1")
 
 
-def append_text(attach_sql, text, sql_before_flush):
-    """Appends one row after BEGIN, and returns the error of the flush."""
+def commit_appended_row(attach_sql, sql_before_flush):
+    return append_text(attach_sql, b"1", sql_before_flush.encode(), commits=True)
+
+
+def append_text(attach_sql, text, sql_before_flush, commits=False):
+    """Appends one row after BEGIN, and returns the error of the flush, or the state of COMMIT."""
     library = ctypes.CDLL(str(LIBRARY_PATH), os.RTLD_NOW | os.RTLD_GLOBAL)
     library.duckdb_appender_error.restype = ctypes.c_char_p
     config, database, connection, appender = (ctypes.c_void_p() for _ in range(4))
@@ -128,9 +132,10 @@ def append_text(attach_sql, text, sql_before_flush):
     library.duckdb_appender_flush(appender)
     error = library.duckdb_appender_error(appender)
     library.duckdb_appender_destroy(ctypes.byref(appender))
+    state = library.duckdb_query(connection, b"COMMIT", None) if commits else None
     library.duckdb_disconnect(ctypes.byref(connection))
     library.duckdb_close(ctypes.byref(database))
-    return error and error.decode()
+    return state if commits else error and error.decode()
 
 
 def connect_python(attach_sql):

@@ -111,6 +111,13 @@ def test_appender_commits_nothing_after_its_transaction(store, process):
     assert process.run_sql("FROM t") == []
 
 
+@pytest.mark.parametrize("sql", ["SELECT 1", "ALTER TABLE t RENAME TO other", "USE memory"])
+def test_commit_fails_if_an_appender_does_not_find_its_table(store, process, sql):
+    is_committed = run_scenario(store, "commit_appended_row", sql) == 0
+    assert is_committed == (sql == "SELECT 1")
+    assert process.run_sql("FROM t") == ([[1]] if is_committed else [])
+
+
 def test_appended_text_must_be_utf8(store, attach):
     attach().run_sql("CREATE TABLE t (text VARCHAR)")
     assert "not UTF-8" in run_scenario(store, "append_invalid_utf8")
