@@ -1,13 +1,17 @@
-**Open.**
+# A TTL outlasted a crash that no gossip reported
 
-# A TTL outlasts a crash that no gossip reports
+**Found by** the model-run tester `lock_id_fixes`, in the fix of [read_seals_log_at_overdue_ttl](read_seals_log_at_overdue_ttl.md). It was never released.
 
-**Found by** the model-run tester `lock_id_fixes`, in the fix of [read_seals_log_at_overdue_ttl](read_seals_log_at_overdue_ttl.md).
+**How it showed.** After a crash of all servers, which others with new ids replaced, reads showed a part for 44 to 55 s after its TTL. After a crash of the leader directly after its first TTL, they did so for about 35 s.
 
-**How it shows.** After a crash of all servers, which others with new ids replace, reads show a part for 44 to 55 s after its TTL. After a crash of the leader directly after its first TTL, they do so for about 35 s.
+**Cause.** Only a peer that had the leader's gossip record started the takeover. Otherwise the TTL ended with the collector's round or a write to the table.
 
-**Cause.** Only a peer that has the leader's gossip record starts the takeover. Otherwise the TTL ends with the collector's round or a write to the table, as in 0.5.0. A write to the name removes the part first.
+**Fix.** A server that reads an overdue part from the store starts the takeover if the leader's address refuses connections, or is its own. A paused or slow process refuses none.
+A ping that times out clears an earlier refusal. Without that, a read sealed the log of a process that had restarted at the address and was then paused.
 
-**Why that fix stays.** Without it, a read seals the log of a leader that is only paused, which then loses all its tables. `ExitedLeaderTest` lacks the early crash that the test before it had.
+**Rejected.** Sealing each registered log whose writer refuses connections would add takeovers to pools that have no TTL.
 
-**Possible fixes, not attempted.** A server could seal each registered log whose writer refuses connections, whether or not it has a TTL. Or a read could start the takeover only for such a writer, which is an exception to the rule that it seals no log.
+**Cost.** A read can start the seal of an exited process's log, which is an exception to the rule that reads seal no log. A firewall that rejects connections looks like an exit, but a running leader then answers the release request, and keeps its log.
+A host that has failed refuses nothing, so its TTLs still end with a write or the collector's round.
+
+**Tests.** `ExitedLeaderTest`, and `TtlTest.AReadGivesALeaderToATableWithAnOverduePart`, which is restored unchanged.

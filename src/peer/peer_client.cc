@@ -324,6 +324,8 @@ Task<> PeerClient::RunPing(PeerPointer peer, Future<bool> result) {
     runtime_.Count<"node.ping_failures">();
     peer->failed_until = runtime_.GetTime() + kFailureLifetimeFactor * timeout;
     peer->is_stalled = false;
+    // An earlier refusal does not describe a process that has started since, and is paused.
+    peer->is_refusing = peer->is_refusing && reply.IsReady();
   }
   peer->ping.reset();
   result.Set(is_reachable);

@@ -78,8 +78,8 @@ Task<> Gossip::Exchange(std::string address) {
   for (const pb::MemberRecord* peer : members_.ListLivePeers()) {
     if (peer->address() == address &&
         (!is_answered || peer->process_id() != request.message.callee_process_id())) {
-      // S143: only a leader ends a TTL, and no read seals a log. Once this takeover has sealed it,
-      // a read gives the other shards of the process a leader too.
+      // S143: only a leader ends a TTL. Once this takeover has sealed the log of the process,
+      // a read gives its other shards a leader too.
       if (!peer->expiring_shard().empty() && peers_.IsRefusing(address)) {
         runtime_.Count<"node.takeovers_for_ttls">();
         directory_.EstablishInBackground(ShardId(peer->expiring_shard()));

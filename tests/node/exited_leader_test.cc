@@ -1,4 +1,4 @@
-// The TTLs of a leader that has exited end, although no read seals a log (S143).
+// The TTLs of a leader that has exited end, and no read seals the log of a paused one (S143).
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -13,17 +13,27 @@ class ExitedLeaderTest : public ::testing::Test {
     reader_ = &cluster_.StartNode("reader");
   }
 
+  void PutMarker(const std::string& table, std::chrono::milliseconds ttl) {
+    const Put put{.namespace_name = table, .name = "marker", .is_empty = true, .ttl = ttl};
+    ASSERT_THAT(Commit(*leader_, {{put}}), IsCommitted());
+  }
+
   // Returns once gossip has spread the leader's record, and before the TTL has ended.
   void PutMarkers(std::chrono::milliseconds ttl) {
-    for (const char* table : {"a", "b"}) {
-      const Put put{.namespace_name = table, .name = "marker", .is_empty = true, .ttl = ttl};
-      ASSERT_THAT(Commit(*leader_, {{put}}), IsCommitted());
-    }
+    PutMarker("a", ttl);
+    PutMarker("b", ttl);
     cluster_.scheduler().RunFor(4s);
   }
 
   StatusCode ResolveMarker(const std::string& table) {
     return reader_->Run(reader_->core().Resolve({table, "marker"})).code();
+  }
+
+  void ExpectReadToEndOverdueTtl() {
+    cluster_.scheduler().RunFor(10s);
+    ResolveMarker("a");
+    cluster_.scheduler().RunFor(3s);
+    EXPECT_EQ(ResolveMarker("a"), StatusCode::kNotFound);
   }
 
   uint64_t GetSealCount() { return cluster_.GetCounters()["log.seals_created"]; }
@@ -42,6 +52,37 @@ TEST_F(ExitedLeaderTest, AServerSealsTheLogWithoutARead) {
   ResolveMarker("b");  // This gives the other table a leader.
   cluster_.scheduler().RunFor(3s);
   EXPECT_EQ(ResolveMarker("b"), StatusCode::kNotFound);
+}
+
+TEST_F(ExitedLeaderTest, AReadEndsATtlThatGossipHasNotSpread) {
+  cluster_.CloseNode(*leader_);
+  cluster_.CloseNode(*reader_);
+  cluster_.default_config().tuning.placement.gossip_interval = 60min;
+  leader_ = &cluster_.StartNode("leader-without-gossip");
+  reader_ = &cluster_.StartNode("reader-without-gossip");
+  PutMarker("a", 2s);
+  cluster_.CrashNode(*leader_);
+  ExpectReadToEndOverdueTtl();
+}
+
+TEST_F(ExitedLeaderTest, AReadEndsATtlAfterACrashOfAllServers) {
+  PutMarkers(6s);
+  cluster_.CrashNode(*leader_);
+  cluster_.CrashNode(*reader_);
+  reader_ = &cluster_.StartNode("replacement");
+  ExpectReadToEndOverdueTtl();
+}
+
+TEST_F(ExitedLeaderTest, AReadEndsATtlAtTheAddressOfTheExitedLeader) {
+  PutMarker("a", 2s);
+  sim::NodeConfig config = cluster_.default_config();
+  config.options.server_id = "replacement";
+  config.address = leader_->address();
+  cluster_.CrashNode(*leader_);
+  cluster_.CrashNode(*reader_);
+  reader_ = &cluster_.AddNode(std::move(config));
+  ASSERT_TRUE(reader_->Run(reader_->Start()).ok());
+  ExpectReadToEndOverdueTtl();
 }
 
 TEST_F(ExitedLeaderTest, ALogWithoutATtlStaysOpen) {
@@ -63,6 +104,25 @@ TEST_F(ExitedLeaderTest, AReadOfAnOverduePartDoesNotSealTheLogOfAPausedLeader) {
   leader_->runtime().Resume();
   cluster_.scheduler().RunFor(3s);
   EXPECT_EQ(ResolveMarker("a"), StatusCode::kNotFound);
+}
+
+TEST_F(ExitedLeaderTest, AnEarlierRefusalDoesNotSealTheLogOfAPausedLeader) {
+  cluster_.default_config().tuning.placement.gossip_interval = 60min;
+  reader_ = &cluster_.StartNode("reader-without-gossip");
+  PutMarker("b", 0s);
+  cluster_.CrashNode(*leader_);
+  EXPECT_EQ(ResolveMarker("b"), StatusCode::kOk);
+  cluster_.scheduler().RunFor(3s);
+  leader_ = &cluster_.StartNode("leader");
+  cluster_.scheduler().RunFor(3s);
+  PutMarker("a", 2s);
+  leader_->runtime().Pause();
+  cluster_.scheduler().RunFor(10s);
+  const uint64_t seal_count = GetSealCount();
+  EXPECT_EQ(ResolveMarker("a"), StatusCode::kOk);
+  cluster_.scheduler().RunFor(5s);
+  EXPECT_EQ(GetSealCount(), seal_count);
+  leader_->runtime().Resume();
 }
 
 }  // namespace

@@ -268,6 +268,17 @@ TEST_F(TtlTest, TheFirstWriteAfterADowntimeFindsNoDuePart) {
               IsCommitted());
 }
 
+TEST_F(TtlTest, AReadGivesALeaderToATableWithAnOverduePart) {
+  sim::SimNode& leader = cluster_.StartNode("n0");
+  sim::SimNode& reader = cluster_.StartNode("n1");
+  ASSERT_THAT(Commit(leader, CreateTtlPuts("t", 1, 2s)), IsCommitted());
+  cluster_.CrashNode(leader);
+  RunFor(10s);
+  HasPart(reader, "t", "marker0");
+  RunFor(3s);
+  EXPECT_FALSE(HasPart(reader, "t", "marker0"));
+}
+
 TEST_F(TtlTest, ACommandHandsItsTableToAServerBeforeItExits) {
   sim::SimNode& server = cluster_.StartNode("n0");
   ASSERT_THAT(Commit(server, {{CreateTtlPut("other", "part")}}), IsCommitted());

@@ -47,6 +47,13 @@ std::optional<pb::Reply> InterceptRead(const NamespaceState& state, const pb::Re
   return ShardControl(request.namespace_name(), state).InterceptRead(request, state);
 }
 
+// S143: a working leader would have removed such a part.
+bool HasOverduePart(const ShardId& id, const NamespaceState& state, const WallClocks& clocks) {
+  const ExpiryIndex::Entries& entries = state.expiry_index().entries();
+  return !entries.empty() && !IsInternalNamespace(id.namespace_name()) &&
+         entries.begin()->first + WallClocks::kMaxLagMs <= clocks.GetLowerBoundMs();
+}
+
 }  // namespace
 
 NamespaceReader::NamespaceReader(PoolAccess& pool, const NodeIdentity& identity,
@@ -313,9 +320,16 @@ Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
   const ShardId id(request.namespace_name());
   const std::shared_ptr<ReplicaLoader> loader = GetLoader(id);
   DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
+  // The gossip record of the leader, which also starts this takeover, may have reached no server.
+  const auto has_ttl_of_exited_leader = [&] {
+    const std::string& address = loader->binding().value.peer_address();
+    return HasOverduePart(id, loader->state(), pool_.clocks) &&
+           (address == identity_.peer_address || router_.IsRefusing(address));
+  };
   // A server adopts a namespace that has no leader, so that later reads are fast again.
-  if (identity_.mode == NodeMode::kServer && loader->binding().exists() && loader->IsTermEnded() &&
-      !IsUnloaded(loader->binding().value)) {
+  if (identity_.mode == NodeMode::kServer && loader->binding().exists() &&
+      ((loader->IsTermEnded() && !IsUnloaded(loader->binding().value)) ||
+       has_ttl_of_exited_leader())) {
     directory_.EstablishInBackground(id);
   }
   const auto blocks = std::make_shared<BlockSet>(&catalog_reader_.cache());
