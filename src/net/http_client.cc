@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 
 #include "base/errors.h"
 #include "base/names.h"
@@ -26,8 +27,11 @@ constexpr Duration kPeakLifetime = 60s;
 constexpr Duration kMaxAbandonedWaitTime = 10s;
 constexpr Duration kMaxAbandonedTransferTime = 2s;
 // In an overload every request is abandoned. Replacing their connections would add a handshake to
-// each, and sustain the overload. So only suspect connections are evicted, and only a few.
+// each, and sustain the overload. So only suspect connections are evicted: one in this interval,
+// and one after each timely response, so that the usable connections double per round trip after an
+// outage.
 constexpr Duration kMinEvictionInterval = 50ms;
+constexpr Duration kMinEvictedGetAge = 500ms;  // An earlier response is timely.
 constexpr Duration kSweepInterval = 500ms;
 // A handshake that takes longer has probably lost a packet, and no longer delays the others.
 constexpr Duration kMaxCountedHandshakeTime = 100ms;
@@ -42,15 +46,17 @@ constexpr Duration kSmallRequestPollDelay = 100ms;
 // (idle, or busy with an abandoned request) holds none, but counts toward the same limit.
 class ConnectionPool {
  public:
-  ConnectionPool(std::shared_ptr<HttpOrigin> origin, const HttpClientOptions& options)
+  ConnectionPool(std::shared_ptr<HttpOrigin> origin, const HttpClientOptions& options,
+                 HttpClient::OverdueGetPolicy policy)
       : shared_origin_(std::move(origin)),
         origin_(*shared_origin_),
         max_connection_count_(options.max_connection_count),
         max_handshake_count_(options.max_handshake_count),
+        evicts_gets_(policy == HttpClient::OverdueGetPolicy::kFail),
         sweeper_(origin_.loop),
         granter_(origin_.loop) {}
 
-  Task<Result<HttpResponse>> Send(Cord request, bool is_head_request, TimePoint deadline,
+  Task<Result<HttpResponse>> Send(Cord request, std::string_view method, TimePoint deadline,
                                   TransferProgress* progress) {
     const TimePoint start_time = origin_.loop.GetTime();
     Call call(*this);
@@ -69,7 +75,10 @@ class ConnectionPool {
       co_return MakeError(StatusCode::kUnavailable, "timeout before the request was sent");
     }
     const bool is_small = request.size() <= kMaxSmallRequestBytes;
-    call.result = call.connection->StartExchange(std::move(request), is_head_request);
+    call.result = call.connection->StartExchange(std::move(request), method == "HEAD");
+    if (evicts_gets_ && method == "GET") {
+      call.eviction_time = now + kMinEvictedGetAge;
+    }
     if (call.is_handshake_counted) {
       co_await call.result.RunUntilReady(
           call.connection->WaitUntilConnected(std::min(deadline, now + kMaxCountedHandshakeTime)));
@@ -80,13 +89,19 @@ class ConnectionPool {
                                        : call.result.Wait(deadline))) {
       co_return MakeError(StatusCode::kUnavailable, "timeout before the response was complete");
     }
+    if (call.result.Get().ok() && origin_.loop.GetTime() < now + kMinEvictedGetAge) {
+      next_eviction_time_ = TimePoint::min();
+    }
     co_return std::move(call.result.Get());
   }
 
-  std::shared_ptr<ConnectionPool> CreateSibling(size_t max_connection_count) const {
+  std::shared_ptr<ConnectionPool> CreateSibling(size_t max_connection_count,
+                                                HttpClient::OverdueGetPolicy policy) const {
     return std::make_shared<ConnectionPool>(
-        shared_origin_, HttpClientOptions{.max_connection_count = max_connection_count,
-                                          .max_handshake_count = max_handshake_count_});
+        shared_origin_,
+        HttpClientOptions{.max_connection_count = max_connection_count,
+                          .max_handshake_count = max_handshake_count_},
+        policy);
   }
 
   // Fails all calls and closes all connections.
@@ -115,6 +130,7 @@ class ConnectionPool {
     ConnectionPool& pool;
     bool has_slot = false;
     bool is_handshake_counted = false;
+    TimePoint eviction_time = kNoDeadline;  // The earliest one.
     Condition slot_granted;
     std::unique_ptr<HttpClientConnection> connection;
     Future<Result<HttpResponse>> result;
@@ -153,12 +169,12 @@ class ConnectionPool {
   }
 
   void GrantSlots() {
-    while (used_slot_count_ < max_connection_count_ && !waiting_calls_.empty()) {
+    while ((used_slot_count_ < max_connection_count_ || evicts_gets_) && !waiting_calls_.empty()) {
       Call& call = waiting_calls_.front();
       call.connection = TakeIdleConnection();
       if (call.connection == nullptr) {
         if (handshake_count_ >= max_handshake_count_ || !TryFreeConnection()) {
-          if (CountSpares() > 0 && granter_.size() == 0) {
+          if (MayEvict() && granter_.size() == 0) {
             granter_.Spawn(GrantSlotsAsSparesEnd());
           }
           return;
@@ -230,6 +246,8 @@ class ConnectionPool {
 
   size_t CountSpares() const { return idle_spares_.size() + busy_spares_.size(); }
 
+  bool MayEvict() const { return CountSpares() > 0 || evicts_gets_; }
+
   // A stalled server leaves every connection busy, so a call that visited them all would make a
   // backlog raise the cost of each request.
   void CollectEndedSpares() {
@@ -266,11 +284,31 @@ class ConnectionPool {
         return true;
       }
     }
+    EvictOverdueGet();
     return false;
   }
 
+  // Lost requests would otherwise hold all slots until their timeouts, and no request could find
+  // the end of an outage. If the server is only slow, the newest one has waited least. Its slot
+  // becomes free when its call ends.
+  void EvictOverdueGet() {
+    for (Call& call : std::views::reverse(running_calls_)) {
+      if (origin_.loop.GetTime() < call.eviction_time || call.result.IsReady()) {
+        continue;
+      }
+      call.connection->ReportIfOverdue();
+      if (call.connection->IsSuspect() && call.connection->IsAwaitingResponse()) {
+        origin_.loop.Count<"net.overdue_gets_evicted">();
+        call.connection.reset();
+        call.result.Set(Status(StatusCode::kUnavailable,
+                               "the response is overdue, and other requests need the connection"));
+        return;
+      }
+    }
+  }
+
   Task<> GrantSlotsAsSparesEnd() {
-    while (!waiting_calls_.empty() && CountSpares() > 0) {
+    while (!waiting_calls_.empty() && MayEvict()) {
       GrantSlots();
       co_await origin_.abandoned_exchange_ended.Wait(origin_.loop.GetTime() + kMinEvictionInterval);
     }
@@ -314,6 +352,7 @@ class ConnectionPool {
   HttpOrigin& origin_;
   size_t max_connection_count_;
   size_t max_handshake_count_;
+  bool evicts_gets_;
   size_t handshake_count_ = 0;
   size_t used_slot_count_ = 0;
   TimePoint next_eviction_time_ = TimePoint::min();
@@ -357,8 +396,10 @@ class PooledHttpClient final : public HttpClient {
 
   const std::string& GetHost() const override { return host_; }
 
-  std::unique_ptr<HttpClient> CreateSibling(size_t max_connection_count) const override {
-    return std::make_unique<PooledHttpClient>(host_, pool_->CreateSibling(max_connection_count));
+  std::unique_ptr<HttpClient> CreateSibling(size_t max_connection_count,
+                                            OverdueGetPolicy policy) const override {
+    return std::make_unique<PooledHttpClient>(host_,
+                                              pool_->CreateSibling(max_connection_count, policy));
   }
 
   Task<Result<HttpResponse>> Send(HttpRequestHead head, Cord body, TimePoint deadline,
@@ -374,8 +415,7 @@ class PooledHttpClient final : public HttpClient {
                                                  TimePoint deadline,
                                                  std::shared_ptr<TransferProgress> progress) {
     DEED_CO_ASSIGN_OR_RETURN(Cord request, SerializeRequest(head, host, std::move(body)));
-    auto response =
-        co_await pool->Send(std::move(request), head.method == "HEAD", deadline, progress.get());
+    auto response = co_await pool->Send(std::move(request), head.method, deadline, progress.get());
     if (!response.ok()) {
       co_return AddContext(response.status(), host);
     }
@@ -415,8 +455,8 @@ Result<std::vector<std::unique_ptr<HttpClient>>> HttpClient::CreateForOrigins(
                       .indicates_server_fault = options.indicates_server_fault};
     clients.push_back(std::make_unique<PooledHttpClient>(
         std::string(absl::StripSuffix(FormatHostPort(url.address), url.is_secure ? ":443" : ":80")),
-        std::make_shared<ConnectionPool>(std::make_shared<HttpOrigin>(std::move(origin)),
-                                         options)));
+        std::make_shared<ConnectionPool>(std::make_shared<HttpOrigin>(std::move(origin)), options,
+                                         OverdueGetPolicy::kWait)));
   }
   return clients;
 }

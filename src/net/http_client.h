@@ -40,8 +40,12 @@ class HttpClient {
 
   virtual ~HttpClient() = default;
 
+  // What happens to a GET whose response is overdue while other calls wait for a connection.
+  enum class OverdueGetPolicy { kWait, kFail };
+
   // Returns a client with its own connections, which shares the addresses and the TLS session.
-  virtual std::unique_ptr<HttpClient> CreateSibling(size_t max_connection_count) const = 0;
+  virtual std::unique_ptr<HttpClient> CreateSibling(size_t max_connection_count,
+                                                    OverdueGetPolicy policy) const = 0;
 
   // Returns the value of the Host header that Send adds.
   virtual const std::string& GetHost() const = 0;

@@ -422,7 +422,7 @@ class S3Store final : public ObjectStore {
   const std::unique_ptr<HttpClient> control_client_;
   const std::unique_ptr<HttpClient> bulk_client_;
   const std::unique_ptr<HttpClient> log_client_ =
-      control_client_->CreateSibling(kLogConnectionCount);
+      control_client_->CreateSibling(kLogConnectionCount, HttpClient::OverdueGetPolicy::kFail);
   RequestSigner signer_{config_.region,
                         std::string(config_.is_directory_bucket ? kDirectoryBucketService : "s3")};
   std::optional<bool> verifies_crc32c_;  // Unset until RejectsWrongChecksum has an answer.
@@ -447,7 +447,8 @@ Result<std::unique_ptr<ObjectStore>> CreateResolvedS3Store(EventLoop& loop, Stor
                                                   .max_connection_count = kControlConnectionCount,
                                                   .max_response_bytes = kMaxGetBytes,
                                                   .indicates_server_fault = IndicatesServerFault}));
-  auto bulk_client = control_client->CreateSibling(kBulkConnectionCount);
+  auto bulk_client =
+      control_client->CreateSibling(kBulkConnectionCount, HttpClient::OverdueGetPolicy::kWait);
   return {std::make_unique<S3Store>(loop, std::move(config), std::move(provider),
                                     std::move(control_client), std::move(bulk_client))};
 }

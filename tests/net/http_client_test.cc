@@ -262,6 +262,20 @@ TEST_F(HttpClientTest, CallsWaitForLiveRequestsButEvictAbandonedOnes) {
   RunTest(test, {.max_connection_count = 1});
 }
 
+TEST_F(HttpClientTest, WaitingCallEvictsAnOverdueGetButNoWrite) {
+  RunTest([&]() -> Task<> {
+    client_ = client_->CreateSibling(2, HttpClient::OverdueGetPolicy::kFail);
+    const auto read =
+        SpawnFuture(scope_, client_->Send({"GET", "/", {}}, {}, loop_.GetTime() + kTestTimeout));
+    const auto read_stream = co_await AcceptRequest();
+    const auto write = StartSend();
+    const auto write_stream = co_await AcceptRequest();
+    EXPECT_TRUE((co_await ReceiveResponse(kOkResponse)).ok());
+    EXPECT_THAT((co_await read.Take()).status().message(), HasSubstr("the response is overdue"));
+    EXPECT_FALSE(write.IsReady());
+  });
+}
+
 TEST_F(HttpClientTest, OverloadOpensFewConnectionsAndReusesThoseOfAbandonedRequests) {
   constexpr size_t kConnectionCount = 4;
   const auto test = [&]() -> Task<> {

@@ -217,7 +217,7 @@ TEST_F(TlsTest, SecondConnectionResumesTheSession) {
         HttpClient::Create(loop_, {"https://" + FormatHostPort(listener.GetAddress()), ca_file_}));
     TaskScope scope(loop_);
     for (int count = 0; count < 3; ++count) {
-      const auto sibling = client->CreateSibling(1);
+      const auto sibling = client->CreateSibling(1, HttpClient::OverdueGetPolicy::kWait);
       const auto response = SpawnFuture(scope, sibling->Send({"GET", "/", {}}, {}, kNoDeadline));
       Stream stream(loop_, co_await listener.Accept());
       EXPECT_TRUE((co_await RunServerHandshake(stream, context_)).ok());

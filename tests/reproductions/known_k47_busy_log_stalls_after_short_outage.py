@@ -1,13 +1,14 @@
 """After a store outage of 2 s, a node with a busy table commits nothing for over 2 s more.
 
 A proxy loses the requests that arrive during the outage, and never answers them. After each outage,
-a publish of 100 bytes to another table gets the outage's duration as its timeout. With
---control, the busy table gets 2 publishes during an outage instead of 100.
+a publish of 100 bytes to another table gets a timeout of 2 s. With --short, an outage lasts 1 s.
+With --control, the busy table gets 2 publishes during an outage instead of 100.
 """
 
 import collections
 import json
 import os
+import sys
 import threading
 import time
 
@@ -15,7 +16,7 @@ from _deployment import build_tar, generate_operation_id, report_findings, send_
 from _stress_helpers import IS_CONTROL, LatencyDeployment, StoreProxy, fail_setup, run_threads
 
 OUTAGE_COUNT = 5
-OUTAGE_DURATION_S = 2
+OUTAGE_DURATION_S = 1 if "--short" in sys.argv else 2
 TIMEOUT_MS = 2000
 PUBLISH_COUNT = 2 if IS_CONTROL else 100
 has_outage = False
