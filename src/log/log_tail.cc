@@ -9,8 +9,10 @@
 #include "attempt/listing.h"
 #include "attempt/register.h"
 #include "attempt/store_controller.h"
+#include "base/logging.h"
 #include "format/keys.h"
 #include "log/checkpoint.h"
+#include "log/log_end.h"
 #include "log/log_evidence.h"
 #include "log/log_options.h"
 #include "log/segment_copy.h"
@@ -51,9 +53,17 @@ Status MakeLagError(LogId log) {
                    log.ToString());
 }
 
-}  // namespace
+// S131. Only the existence of the object matters, so a corrupt one serves too.
+Task<Status> CreateFenceObject(PoolAccess& pool, LogId log, TimePoint deadline) {
+  if (!pool.guard->is_upgraded()) {  // The writers of earlier format versions do not read it.
+    co_return Status();
+  }
+  const Status status =
+      co_await EnsureObject(pool, GetFenceKey(log), {ObjectKind::kSeal}, deadline);
+  co_return status.code() == StatusCode::kCorrupt ? pool.guard->status() : status;
+}
 
-Task<Result<pb::Head>> FenceHead(PoolAccess& pool, LogId log, TimePoint deadline) {
+Task<Result<pb::Head>> WriteFencedHead(PoolAccess& pool, LogId log, TimePoint deadline) {
   const auto fence = [](pb::Head& head) {
     const bool is_open = head.state() == pb::Head::OPEN;
     head.set_state(pb::Head::FENCED);
@@ -61,20 +71,29 @@ Task<Result<pb::Head>> FenceHead(PoolAccess& pool, LogId log, TimePoint deadline
   };
   // A writer may have crashed between its registration and the creation of its head.
   DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head, co_await FindHead(pool, log, deadline));
-  // S131. The writers of earlier format versions do not read that object.
-  TaskScope scope(pool.runtime);
-  std::optional<Future<Status>> fence_creation;
-  if (head.value.state() != pb::Head::RETIRED && pool.guard->is_upgraded()) {
-    fence_creation =
-        SpawnFuture(scope, EnsureObject(pool, GetFenceKey(log), {ObjectKind::kSeal}, deadline));
-  }
   DEED_CO_ASSIGN_OR_RETURN(
       head, co_await UpdateRegister<pb::Head>(pool, GetHeadKey(log), fence, deadline, head));
-  if (fence_creation) {
-    DEED_CO_RETURN_IF_ERROR(co_await fence_creation->Take());
-  }
   pool.runtime.Count<"log.heads_fenced">(head.is_own_write ? 1 : 0);
   co_return std::move(head.value);
+}
+
+// Lets a walk start once the head is fenced. If the fence object is created only later, the guard
+// verifies with a further read that no delayed write has reopened the head before that.
+Task<Status> WaitForFenceObject(PoolAccess& pool, LogId log, Future<Status> creation,
+                                TimePoint deadline) {
+  const bool is_late = !creation.IsReady();
+  DEED_CO_RETURN_IF_ERROR(co_await creation.Take());
+  co_return is_late ? (co_await FindHead(pool, log, deadline)).status() : Status();
+}
+
+}  // namespace
+
+Task<Result<pb::Head>> FenceHead(PoolAccess& pool, LogId log, TimePoint deadline) {
+  TaskScope scope(pool.runtime);
+  const Future<Status> creation = SpawnFuture(scope, CreateFenceObject(pool, log, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(pb::Head head, co_await WriteFencedHead(pool, log, deadline));
+  DEED_CO_RETURN_IF_ERROR(co_await creation.Take());
+  co_return head;
 }
 
 LogTail::LogTail(PoolAccess& pool, LogId log, CutReader read_cut)
@@ -149,9 +168,19 @@ Task<Status> LogTail::CreateSeal() {
       check = SpawnFuture(scope, condition_check_(pool_.runtime.GetTime() + kStallTimeout));
     }
   };
+  // S131. A process that seals its own log has no witnesses.
+  std::optional<Future<Result<std::optional<uint64_t>>>> recorded_end;
+  if (witness_query_) {
+    recorded_end =
+        SpawnFuture(scope, FindLogEnd(pool_, log_, pool_.runtime.GetTime() + kStallTimeout));
+  }
   start_check();  // It runs beside the fence if the log is known to need a seal.
-  DEED_CO_RETURN_IF_ERROR(
-      (co_await FenceHead(pool_, log_, pool_.runtime.GetTime() + kStallTimeout)).status());
+  const TimePoint fence_deadline = pool_.runtime.GetTime() + kStallTimeout;
+  const Future<Status> creation =
+      SpawnFuture(scope, CreateFenceObject(pool_, log_, fence_deadline));
+  DEED_CO_RETURN_IF_ERROR((co_await WriteFencedHead(pool_, log_, fence_deadline)).status());
+  const Future<Status> fence_object =
+      SpawnFuture(scope, WaitForFenceObject(pool_, log_, creation, fence_deadline));
   // S131: a walk after the fence finds every segment that the writer can acknowledge, so a seal
   // replaces none of them even if the store turns unsafe after the check.
   if (check || !view_) {
@@ -161,12 +190,17 @@ Task<Status> LogTail::CreateSeal() {
   if (witness_query_ && !view_->is_sealed) {
     DEED_CO_RETURN_IF_ERROR(co_await witness_query_(pool_.runtime.GetTime() + kStallTimeout));
   }
-  if (view_->end_position < pool_.guard->GetAcknowledgedPosition(log_)) {
+  if (recorded_end) {
+    DEED_CO_ASSIGN_OR_RETURN(recorded_end_position_, co_await recorded_end->Take());
+  }
+  if (view_->end_position < pool_.guard->GetAcknowledgedPosition(log_) || HasPassedRecordedEnd()) {
     DEED_CO_RETURN_IF_ERROR((co_await PollView(kNoDeadline)).status());  // It reports a loss (S97).
   }
   if (check) {
     DEED_CO_RETURN_IF_ERROR(co_await check->Take());
   }
+  DEED_CO_RETURN_IF_ERROR(co_await fence_object.Take());
+  const bool records_end = recorded_end && !recorded_end_position_ && !view_->is_sealed;
   while (!view_->is_sealed) {
     // Whoever wins a slot, the next refresh reads it and checks it against the floor (S8).
     const std::vector<uint64_t> slots = view_->empty_slots;
@@ -177,7 +211,31 @@ Task<Status> LogTail::CreateSeal() {
         [&](size_t index) { return CreateSealAt(slots[index], end_position, deadline); }));
     DEED_CO_RETURN_IF_ERROR((co_await PollView(kNoDeadline)).status());
   }
+  if (records_end) {  // A takeover does not wait for it, but has three writes ahead of it.
+    end_recording_.Spawn(
+        RecordLogEnd(pool_, log_, view_->end_position, pool_.runtime.GetTime() + kStallTimeout));
+  }
   co_return Status();
+}
+
+// Returns true if a segment that was never acknowledged has replaced the seal. An acknowledged one
+// is there because the store had lost it, and somebody has restored it.
+bool LogTail::HasPassedRecordedEnd() const {
+  return recorded_end_position_ && head_.state() == pb::Head::FENCED &&
+         *recorded_end_position_ < GetEndPosition() &&
+         *recorded_end_position_ >= std::max({head_.floor(), head_.durable_position(),
+                                              pool_.guard->GetAcknowledgedPosition(log_)});
+}
+
+// Successors have continued from the recorded end, so the later segments must never take effect.
+void LogTail::ReturnToRecordedEnd() {
+  GetLogger().error("a segment has replaced the seal {}; the store has ignored a condition",
+                    ObjectId::ForSegment(log_, *recorded_end_position_).ToKey());
+  segments_.resize(*recorded_end_position_ - checkpoint_->position());
+  copied_slots_.erase(copied_slots_.lower_bound(GetEndPosition()), copied_slots_.end());
+  end_ = {.has_seal = true};
+  has_replaced_seal_ = true;
+  PublishView();
 }
 
 Task<Status> LogTail::CreateSealAt(uint64_t sequence, uint64_t end_position, TimePoint deadline) {
@@ -225,6 +283,12 @@ Task<Result<bool>> LogTail::ExtendView(uint64_t position, TimePoint deadline) {
 }
 
 Task<Status> LogTail::ReadView(TimePoint deadline) {
+  if (HasPassedRecordedEnd()) {
+    ReturnToRecordedEnd();
+  }
+  if (has_replaced_seal_) {
+    co_return Status();
+  }
   const bool is_poll = !std::exchange(has_refresh_request_, false);
   if (!std::exchange(has_poll_request_, false)) {
     DEED_CO_ASSIGN_OR_RETURN(const bool is_done,

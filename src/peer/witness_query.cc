@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kMemberReadTimeout = 30s;
 // Bounds the wait for a witness that answers pings but not the query. The others fail sooner.
 constexpr Duration kWitnessReplyTimeout = 3s;
+// A live witness gets the time that any call gets, even if it has just missed a ping. The search
+// for a successor sends one shortly before the query.
+constexpr Duration kMinLiveWitnessWait = 300ms;
+constexpr Duration kWitnessRetryInterval = 25ms;
 // Keeps the calls after a restart of all servers linear in their number. Gossip has had the time of
 // that restart to spread the position.
 constexpr size_t kMaxWitnessSampleSize = 16;
@@ -39,7 +43,7 @@ Task<Status> WitnessQuery::CollectPositions(LogId log, TimePoint deadline) {
 std::function<Task<Status>(TimePoint)> WitnessQuery::StartQuery(
     LogId log, std::vector<std::string> addresses) {
   return std::bind_front(&WitnessQuery::FinishQuery, this, log, started_queries_.Join(log, [&] {
-    return AskServers(log, std::move(addresses));
+    return AskServers(log, std::move(addresses), runtime_.GetTime() + kMinLiveWitnessWait);
   }));
 }
 
@@ -62,30 +66,38 @@ Task<Status> WitnessQuery::AskRegisteredServers(LogId log) {
     }
   }
   addresses.erase(identity_.peer_address);
-  co_return co_await AskServers(log, {addresses.begin(), addresses.end()});
+  co_return co_await AskServers(log, {addresses.begin(), addresses.end()},
+                                /*retry_deadline=*/TimePoint::min());
 }
 
-Task<Status> WitnessQuery::AskServers(LogId log, std::vector<std::string> addresses) {
+Task<Status> WitnessQuery::AskServers(LogId log, std::vector<std::string> addresses,
+                                      TimePoint retry_deadline) {
   while (identity_.mode == NodeMode::kServer && addresses.size() > kMaxWitnessSampleSize) {
     std::swap(addresses[runtime_.GenerateBelow(addresses.size())], addresses.back());
     addresses.pop_back();
   }
   TaskScope calls(runtime_);
   for (std::string& address : addresses) {
-    calls.Spawn(AskServer(log, std::move(address)));
+    calls.Spawn(AskServer(log, std::move(address), retry_deadline));
   }
   co_await calls.Join();
   co_return Status();
 }
 
 // A reply has the position only if its sender has found this process in its own pool (S25).
-Task<> WitnessQuery::AskServer(LogId log, std::string address) {
+Task<> WitnessQuery::AskServer(LogId log, std::string address, TimePoint retry_deadline) {
   PeerRequest request;
   request.message.set_probe_log_id(log.value);
-  const Result<pb::Reply> reply =
-      co_await peers_.Call(std::move(address), request, runtime_.GetTime() + kWitnessReplyTimeout);
-  if (reply.ok()) {
-    pool_.guard->RecordAcknowledgedPosition(log, reply->witnessed_position());
+  while (true) {
+    const Result<pb::Reply> reply =
+        co_await peers_.Call(address, request, runtime_.GetTime() + kWitnessReplyTimeout);
+    if (reply.ok()) {
+      pool_.guard->RecordAcknowledgedPosition(log, reply->witnessed_position());
+    }
+    if (reply.ok() || peers_.IsRefusing(address) || runtime_.GetTime() >= retry_deadline) {
+      co_return;
+    }
+    co_await Sleep(runtime_, kWitnessRetryInterval);
   }
 }
 

@@ -32,9 +32,9 @@ class WitnessQuery {
 
  private:
   Task<Status> FinishQuery(LogId log, Future<Status> answers, TimePoint deadline);
-  Task<Status> AskServers(LogId log, std::vector<std::string> addresses);
+  Task<Status> AskServers(LogId log, std::vector<std::string> addresses, TimePoint retry_deadline);
   Task<Status> AskRegisteredServers(LogId log);
-  Task<> AskServer(LogId log, std::string address);
+  Task<> AskServer(LogId log, std::string address, TimePoint retry_deadline);
 
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;

@@ -125,6 +125,32 @@ TEST_F(StoreLimitTest, LastingRejectionOfAllWritesEndsAPublishBeforeItsTimeout) 
   EXPECT_THAT(Publish(leader, "shared", "last"), IsCommitted());
 }
 
+TEST_F(StoreLimitTest, LastingRejectionOfAllWritesEndsATransactionAcrossLeadersBeforeItsTimeout) {
+  ASSERT_THAT(Publish(peer, "other", "first"), IsCommitted());
+  const auto create_transaction = [this] {
+    return Transaction{
+        .mutations = {CreatePut(leader, "shared", "part"), CreatePut(leader, "other", "part")},
+        .timeout = 60s};
+  };
+  const auto result = SpawnFuture(leader.tasks(), leader.core().Commit(create_transaction()));
+  // The claim of the id precedes the first lock, and fails like a publish.
+  ASSERT_TRUE(cluster.scheduler().RunUntil(
+      [this] { return cluster.GetCounters()["shard.peer_requests"] > 0; }, 10s));
+  for (sim::SimNode* node : {&leader, &peer}) {
+    node->store().SetWriteError({StatusCode::kMisconfigured, "400 InvalidArgument"});
+  }
+  const TimePoint start_time = cluster.runtime().GetTime();
+  const Outcome outcome = ExpectOutcome(leader.Run(result.Take()));
+  EXPECT_EQ(outcome.kind, OutcomeKind::kUnresolved);
+  EXPECT_EQ(outcome.reason, Reason::kStoreError);
+  EXPECT_THAT(outcome.message, HasSubstr("400 InvalidArgument"));
+  EXPECT_LT(cluster.runtime().GetTime() - start_time, 12s);
+  for (sim::SimNode* node : {&leader, &peer}) {
+    node->store().SetWriteError({});
+  }
+  EXPECT_THAT(Commit(leader, create_transaction()), IsCommitted());
+}
+
 TEST_F(StoreLimitTest, PublishOutlastsAShortRejectionOfWrites) {
   leader.store().SetWriteError({StatusCode::kPermissionDenied, "403 AccessDenied"});
   const auto end_fault = [this]() -> Task<> {
