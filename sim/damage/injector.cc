@@ -127,6 +127,13 @@ Damage DamageInjector::InjectDamage() {
         random_.DrawBool(0.2) ? versions.size() - 1 : random_.DrawSize(1, versions.size() - 1);
     DEED_CHECK(objects_.Overwrite(key, versions[versions.size() - 1 - age]).ok());
   }
+  // Nothing reports the damage of a fence object, which must have no effect. So it is added to half
+  // of the runs, instead of being drawn.
+  for (const std::string& fence_key : objects_.ListKeys(kFenceDirectory)) {
+    if (offset % 2 == 0) {
+      DEED_CHECK(objects_.Corrupt(fence_key, FindBody(fence_key)->size() - 1).ok());
+    }
+  }
   damage.damaged_body = FindBody(key);
   return damage;
 }
