@@ -5,7 +5,6 @@
 #include <set>
 
 #include "node/node_components.h"
-#include "pool/id_records.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
 #include "sim/cluster/forgotten_claim.h"
@@ -41,8 +40,7 @@ class OperationIdScenario {
   OperationIdScenario(uint64_t seed, bool is_tracing)
       : random_(SeededRandom(~seed, 0)),
         cluster_({.latency = kS3Latency, .seed = seed}),
-        reporter_(cluster_.scheduler(), is_tracing),
-        id_source_(seed % 3 == 0 ? IdSource::kClient : IdSource::kInternal) {
+        reporter_(cluster_.scheduler(), is_tracing) {
     NodeConfig& config = cluster_.default_config();
     config.options.collector.is_enabled = false;
     config.options.pool_settings.member_shard_count = 1;
@@ -66,11 +64,7 @@ class OperationIdScenario {
     cluster_.scheduler().RunFor(20s);
     ReuseCommittedIds();
     cluster_.scheduler().RunFor(30s);
-    const UseMap part_names = ListCommittedUses();
-    CheckAnswers(part_names);
-    if (id_source_ == IdSource::kClient) {
-      CheckIdRecords(part_names);
-    }
+    CheckAnswers(ListCommittedUses());
     return {.violations = reporter_.violations(), .counters = cluster_.GetCounters()};
   }
 
@@ -210,16 +204,8 @@ class OperationIdScenario {
     std::ignore = co_await session->Release(shard, node.runtime().GetTime() + 10s, "");
   }
 
-  Task<> SubmitWithoutClaim(SimNode& node, pb::ShardMap map, Use& use) {
+  static Task<> SubmitWithoutClaim(SimNode& node, pb::ShardMap map, Use& use) {
     use.namespace_names = {"t"};
-    // No try of an earlier release is in flight beside an id record, since the upgrade fences it.
-    if (const IdRecord record(use.namespace_names); id_source_ == IdSource::kClient) {
-      const Result<IdRecord> stored =
-          co_await record.CreateOrRead(node.pool(), use.id, node.runtime().GetTime() + 10s);
-      if (!stored.ok() || *stored != record) {
-        co_return;
-      }
-    }
     const Put put{"t", use.part_name, *co_await node.StageFiles({{"data", kContent}})};
     use.is_reported_committed |= co_await CommitWithoutClaim(node, std::move(map), put, use.id);
   }
@@ -230,8 +216,7 @@ class OperationIdScenario {
     for (const std::string& name : use.namespace_names) {
       transaction.mutations.emplace_back(Put{name, use.part_name, upload});
     }
-    const Result<Outcome> outcome = co_await node.core().Commit(
-        std::move(transaction), nullptr, nullptr, nullptr, {.id_source = id_source_});
+    const Result<Outcome> outcome = co_await node.core().Commit(std::move(transaction));
     reporter_.Trace("{} {} {}: {}", node.address(), use.id.ToString(), use.part_name,
                     outcome.ok() ? GetOutcomeName(outcome->kind) : outcome.status().message());
     use.is_reported_committed |= outcome.ok() && outcome->kind == OutcomeKind::kCommitted;
@@ -245,10 +230,8 @@ class OperationIdScenario {
     if (is_abort) {
       aborted_ids_.insert(id);
     }
-    const auto abort =
-        id_source_ == IdSource::kClient ? &NodeCore::AbortForClient : &NodeCore::AbortOperation;
-    const Result<Outcome> outcome =
-        co_await (node.core().*(is_abort ? abort : &NodeCore::WaitForOperation))(request);
+    const Result<Outcome> outcome = co_await (is_abort ? node.core().AbortOperation(request)
+                                                       : node.core().WaitForOperation(request));
     if (outcome.ok() && outcome->kind != OutcomeKind::kUnresolved) {
       reporter_.Trace("{} {} in {}: {}", node.address(), id.ToString(), namespace_name,
                       GetOutcomeName(outcome->kind));
@@ -301,24 +284,6 @@ class OperationIdScenario {
     }
   }
 
-  void CheckIdRecords(const UseMap& part_names) {
-    std::map<OperationId, std::set<std::string>> committed_uses;
-    for (const auto& [key, part_name] : part_names) {
-      if (!key.first.IsAligned()) {
-        committed_uses[key.first].insert(part_name);
-      }
-    }
-    for (const auto& [id, names] : committed_uses) {
-      reporter_.Check(names.size() == 1, "S215: operation id {} has committed both {} and {}",
-                      id.ToString(), *names.begin(), *names.rbegin());
-    }
-    for (const auto& [id, namespace_name, outcome] : lookups_) {
-      reporter_.Check(outcome.kind != OutcomeKind::kRefused || !committed_uses.contains(id),
-                      "S215: operation {} has committed, but was reported refused in {}",
-                      id.ToString(), namespace_name);
-    }
-  }
-
   RandomSource random_;
   const uint64_t id_lag_ms_ = random_.DrawOneOf({0, 20'000});
   const bool has_claim_leases_ = random_.DrawBool(0.5);  // As release 0.5 has left them.
@@ -327,7 +292,6 @@ class OperationIdScenario {
   std::set<OperationId> aborted_ids_;
   Cluster cluster_;
   Reporter reporter_;
-  const IdSource id_source_;
   std::vector<SimNode*> nodes_;
 };
 

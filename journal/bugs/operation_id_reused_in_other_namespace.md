@@ -14,6 +14,6 @@ horizon of such a namespace, its abort may have expired. The operation is then n
 
 **Cost.** One more store write for each transaction across namespaces. In the load simulator, `cross_table_renames` has a p99 of 537 instead of 372 ms, and misses its target of 500.
 A node of 0.3.0 reports a claim as `refused`, also for a wait, and [logs none itself](abort_refuses_rename_of_older_node.md), so ask the home for every id from before the end of the upgrade.
-Two uses without a common namespace need [an id record](operation_id_reused_in_unrelated_namespace.md).
+Two uses without a common namespace are [still undetected](operation_id_reused_in_unrelated_namespace.md).
 
 **Tests.** `IdClaimTest.AnyMutatedNamespaceReportsTheOutcome`, `AnAbortInAnyMutatedNamespaceRefusesTheOperation` and `OperationsWithACommonNamespaceCannotShareAnId`.

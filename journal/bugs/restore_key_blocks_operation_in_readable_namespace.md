@@ -9,6 +9,6 @@ The publish then got 422. A key with a future timestamp also kept the source fro
 
 **Fix.** A restore claims its key in the source only if the caller may write there.
 
-**Cost.** The key of a reader's restore is unknown in the source. Since 0.6.0, this protects no plain id, whose first use in any namespace [reserves it in the whole pool](operation_id_reused_in_unrelated_namespace.md).
+**Cost.** The key of a reader's restore is unknown in the source, like [any id of an operation that does not mutate it](operation_id_reused_in_unrelated_namespace.md).
 
 **Test.** `IdClaimTest.AReaderOfTheSourceClaimsItsKeyOnlyInTheTarget`, and `tests/reproductions/restore_key_blocks_operation_in_readable_namespace.py`.

@@ -46,8 +46,8 @@ std::optional<StoredKind> ClassifyObject(const std::string& key, const Cord& bod
       {ObjectKind::kRun, kIndexObject}};
   const ObjectKind kind = DecodeTrailer(body)->kind;
   if (kind == ObjectKind::kProbe || kind == ObjectKind::kGenerationMarker ||
-      kind == ObjectKind::kUnwrittenMarker || kind == ObjectKind::kIdRecord ||
-      key.starts_with("probe/") || key.starts_with(kFenceDirectory)) {
+      kind == ObjectKind::kUnwrittenMarker || key.starts_with("probe/") ||
+      key.starts_with(kFenceDirectory)) {
     return std::nullopt;
   }
   return kind == ObjectKind::kRegister ? ClassifyRegister(key) : kKinds.at(kind);

@@ -30,7 +30,7 @@ struct Workload {
   double race_fraction = 0.01;
   double read_back_fraction = 0.1;
 
-  double aligned_id_fraction = 1;  // Of all operations.
+  double aligned_id_fraction = 0;  // Of all operations.
   // 0 neither bounds the staged uploads on a node nor deletes those that a failover abandons.
   uint64_t manages_uploads = 1;
   double guarded_insert_fraction = 0;

@@ -45,7 +45,6 @@ enum class ObjectKind : uint16_t {
   kLossList = 71,
   kGenerationMarker = 72,
   kUnwrittenMarker = 73,
-  kIdRecord = 80,
 };
 
 struct Trailer {

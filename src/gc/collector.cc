@@ -5,7 +5,6 @@
 
 #include "gc/actor_context.h"
 #include "gc/deletion.h"
-#include "gc/id_record_deletion.h"
 #include "gc/round.h"
 #include "runtime/combinators.h"
 #include "store/counting_store.h"
@@ -24,9 +23,6 @@ constexpr Duration kMaxBusyRenewalInterval = 5s;
 constexpr double kRenewalFactor = 1.5;
 constexpr double kClaimTimeoutFactor = 2.25;
 constexpr int kMaxPreviewCount = 3;
-// The id records are listed once in a quarter of `receipt-retention`, within these bounds.
-constexpr Duration kMinIdRecordInterval = 15s;
-constexpr Duration kMaxIdRecordInterval = 10min;
 // The actor works for all nodes, so one node's share of a throttled store would not suffice.
 constexpr double kRequestCost = 1.0 / 32;
 
@@ -62,9 +58,6 @@ class Collector::Actor {
       }
     }
     DEED_CO_ASSIGN_OR_RETURN(const GarbageTotals deleted, co_await DeleteOnce(options, deadline));
-    if (const std::optional<Duration> retention = context_.host.GetReceiptRetention()) {
-      std::ignore = co_await DeleteExpiredIdRecords(context_, *retention, deadline);
-    }
     report.deleted_object_count = deleted.object_count;
     report.deleted_bytes = deleted.byte_count;
     DEED_CO_ASSIGN_OR_RETURN(const CommittedIndex index,
@@ -140,9 +133,6 @@ class Collector::Actor {
       TaskScope work(runtime_);
       work.Spawn(RunRounds());
       work.Spawn(RunDeletions());
-      if (const std::optional<Duration> retention = context_.host.GetReceiptRetention()) {
-        work.Spawn(RunIdRecordDeletions(*retention));
-      }
       co_await RenewClaim();
     }
   }
@@ -247,16 +237,6 @@ class Collector::Actor {
       const Duration wait = delay.ok() ? delay->value_or(renewal_interval_) : renewal_interval_;
       co_await round_ended_.WaitUntil([&] { return state_.value().committed_round() != round; },
                                       runtime_.GetTime() + std::min(wait, renewal_interval_));
-    }
-  }
-
-  // The next pass repeats what fails.
-  Task<> RunIdRecordDeletions(Duration retention) {
-    while (true) {
-      co_await Sleep(runtime_,
-                     std::clamp(retention / 4, kMinIdRecordInterval, kMaxIdRecordInterval));
-      std::ignore =
-          co_await DeleteExpiredIdRecords(context_, retention, runtime_.GetTime() + kRoundTimeout);
     }
   }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "deed/status.h"
@@ -20,9 +19,6 @@ class CollectorHost {
 
   // Returns true while the node is far slower than its peers, which should then run the rounds.
   virtual bool IsDegraded() const { return false; }
-
-  // Without it, the actor deletes no id records.
-  virtual std::optional<Duration> GetReceiptRetention() const { return std::nullopt; }
 
   // Returns the result of the node's latest poll of `gc/state`, or null.
   virtual const pb::CollectorState* GetPolledState() const { return nullptr; }

@@ -9,7 +9,6 @@
 
 #include "attempt/reader.h"
 #include "gc/index_pin.h"
-#include "pool/id_records.h"
 
 namespace deed {
 namespace {
@@ -98,10 +97,6 @@ Task<std::vector<ListedObject>> ListNextPage(ActorContext& actor, Epoch round,
     cursor.set_completed_start_round(
         std::max(cursor.completed_start_round(), cursor.start_round()));
     actor.pool.runtime.Count<"gc.sweep_passes">();
-  } else if (!page->objects.empty() && page->objects.back().key.starts_with(kIdRecordPrefix)) {
-    // The id records can far outnumber the other objects, and have a listing of their own.
-    cursor.clear_continuation_token();
-    cursor.set_last_key(std::string(kIdRecordPrefix) + '~');
   } else if (!page->objects.empty()) {
     cursor.set_last_key(page->objects.back().key);
   }

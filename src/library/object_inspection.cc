@@ -55,8 +55,6 @@ std::string_view GetKindName(ObjectKind kind) {
       return "generation_marker";
     case ObjectKind::kUnwrittenMarker:
       return "unwritten_marker";
-    case ObjectKind::kIdRecord:
-      return "id_record";
     case ObjectKind::kRegistration:
       return "registration";
     case ObjectKind::kZonalSet:
@@ -120,8 +118,6 @@ Result<Json> DecodeMetadataAsJson(const std::string& key, const ObjectMetadata& 
       return DecodeAsJson<pb::FsckCheckpoint>(object.metadata);
     case ObjectKind::kLossList:
       return DecodeAsJson<pb::LossList>(object.metadata);
-    case ObjectKind::kIdRecord:
-      return DecodeAsJson<pb::IdRecord>(object.metadata);
     case ObjectKind::kRun:
       return DecodeAsJson<pb::RunMetadata>(object.metadata);
     default:

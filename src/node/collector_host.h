@@ -14,18 +14,16 @@ class NodeCollectorHost final : public CollectorHost {
  public:
   NodeCollectorHost(const NodeIdentity& identity, const PlacementPolicy& placement,
                     PeerClient& peers, LeaderDirectory& directory, ConditionVerifier& conditions,
-                    WitnessQuery& witnesses, const EpochTracker& epochs, Duration receipt_retention)
+                    WitnessQuery& witnesses, const EpochTracker& epochs)
       : identity_(identity),
         placement_(placement),
         peers_(peers),
         directory_(directory),
         conditions_(conditions),
         witnesses_(witnesses),
-        epochs_(epochs),
-        receipt_retention_(receipt_retention) {}
+        epochs_(epochs) {}
 
   bool IsDegraded() const override { return !placement_.degradation().empty(); }
-  std::optional<Duration> GetReceiptRetention() const override { return receipt_retention_; }
   const pb::CollectorState* GetPolledState() const override { return epochs_.polled_state(); }
   Task<bool> IsReachable(std::string peer_address) override;
   Task<Status> VerifyConditions(TimePoint deadline) override {
@@ -45,7 +43,6 @@ class NodeCollectorHost final : public CollectorHost {
   ConditionVerifier& conditions_;
   WitnessQuery& witnesses_;
   const EpochTracker& epochs_;
-  const Duration receipt_retention_;
 };
 
 }  // namespace deed

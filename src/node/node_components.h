@@ -136,9 +136,8 @@ struct NodeComponents {
   BatchResolver resolver{
       {runtime, tuning.routing, shard_maps, reader, sharded_reader, part_decoder, followers}};
 
-  NodeCollectorHost collector_host{
-      identity,   placement, peers,  directory,
-      conditions, witnesses, epochs, settings.receipt_retention_ms() * 1ms};
+  NodeCollectorHost collector_host{identity,   placement, peers, directory,
+                                   conditions, witnesses, epochs};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.
   TaskScope repacker{runtime};
   TaskScope unloader{runtime};    // Also runs the waker.

@@ -18,7 +18,6 @@
 #include "node/node_components.h"
 #include "placement/expiry_handover.h"
 #include "placement/fleet.h"
-#include "pool/id_records.h"
 #include "pool/namespace_listing.h"
 #include "pool/pool_upgrade.h"
 #include "repack/repacker.h"
@@ -319,8 +318,6 @@ Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller,
     encoded.operation.set_min_try_time_ms(*transaction.min_try_time_ms);
   }
   const std::optional<OperationId>& given_id = transaction.operation_id;
-  encoded.needs_id_record =
-      options.id_source == IdSource::kClient && given_id && NeedsIdRecord(*given_id);
   OperationId id = given_id ? *given_id : CreateOperationId();
   const std::string home = encoded.home;
   co_return co_await RunSubmission(components_->submitter.Submit(std::move(encoded), id, !given_id,
@@ -340,25 +337,17 @@ Task<Result<Outcome>> NodeCore::WaitForOperation(OperationRequest request) {
 }
 
 Task<Result<Outcome>> NodeCore::AbortOperation(OperationRequest request) {
-  return SubmitAbort(std::move(request), /*is_home=*/false, IdSource::kInternal);
-}
-
-Task<Result<Outcome>> NodeCore::AbortForClient(OperationRequest request) {
-  return SubmitAbort(std::move(request), /*is_home=*/false, IdSource::kClient);
+  return SubmitAbort(std::move(request), /*is_home=*/false);
 }
 
 Task<Result<Outcome>> NodeCore::AbortInHome(OperationRequest request) {
-  return SubmitAbort(std::move(request), /*is_home=*/true, IdSource::kInternal);
+  return SubmitAbort(std::move(request), /*is_home=*/true);
 }
 
-Task<Result<Outcome>> NodeCore::SubmitAbort(OperationRequest request, bool is_home,
-                                            IdSource id_source) {
+Task<Result<Outcome>> NodeCore::SubmitAbort(OperationRequest request, bool is_home) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.home_namespace));
-  const bool needs_id_record =
-      id_source == IdSource::kClient && NeedsIdRecord(request.operation_id);
   co_return co_await RunSubmission(
-      components_->outcome_client.AbortOperation(request, is_home, needs_id_record,
-                                                 GetDeadline(request.timeout)),
+      components_->outcome_client.AbortOperation(request, is_home, GetDeadline(request.timeout)),
       request.operation_id, request.home_namespace);
 }
 
@@ -370,11 +359,9 @@ Task<Status> NodeCore::ClaimRestoreKey(OperationRequest request) {
   DEED_CO_RETURN_IF_ERROR(CheckWritable(request.home_namespace));
   NodeComponents& node = *components_;
   const auto claim = [&]() -> Task<Result<bool>> {
-    const TimePoint deadline = GetDeadline(request.timeout);
-    DEED_CO_RETURN_IF_ERROR(co_await RecordRestoreKey(node.pool, request.operation_id, deadline));
     DEED_CO_RETURN_IF_ERROR(co_await deed::ClaimRestoreKey(
         {node.runtime, node.shard_maps, node.sender, node.sharded_reader}, request.home_namespace,
-        request.operation_id, deadline));
+        request.operation_id, GetDeadline(request.timeout)));
     co_return true;
   };
   co_return (co_await RunUntilClosed(claim())).status();

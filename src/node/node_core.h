@@ -64,8 +64,6 @@ class NodeCore {
                                RequestTrace* trace = nullptr, CommitOptions options = {});
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
-  // The same, for an id of IdSource::kClient.
-  Task<Result<Outcome>> AbortForClient(OperationRequest request);
   // The same, for a caller that certainly names the home. It searches no other namespace.
   Task<Result<Outcome>> AbortInHome(OperationRequest request);
   // See SubmittedUploads::IsCommitted.
@@ -131,7 +129,7 @@ class NodeCore {
   template <typename T>
   Task<Result<T>> RunUntilClosed(Task<Result<T>> task);
 
-  Task<Result<Outcome>> SubmitAbort(OperationRequest request, bool is_home, IdSource id_source);
+  Task<Result<Outcome>> SubmitAbort(OperationRequest request, bool is_home);
   // Admits and counts an operation or an abort. `submission` may change `id` while it runs.
   Task<Result<Outcome>> RunSubmission(Task<Result<Outcome>> submission, const OperationId& id,
                                       const std::string& home);

@@ -139,14 +139,13 @@ Task<Result<std::chrono::milliseconds>> NodeService::WaitForUploads(const Transa
 Task<Result<Outcome>> NodeService::Commit(Transaction transaction, RequestTrace* trace) {
   DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
   co_return co_await core_.Commit(std::move(transaction), /*caller=*/nullptr,
-                                  /*drop_fence=*/nullptr, trace, {.id_source = IdSource::kClient});
+                                  /*drop_fence=*/nullptr, trace);
 }
 
 Task<Result<Outcome>> NodeService::CommitForCaller(Transaction transaction, Caller* caller,
                                                    UnresolvedPolicy policy, RequestTrace* trace,
                                                    CommitOptions options) {
   DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
-  options.id_source = IdSource::kClient;
   const auto commit = [&](Caller* checked_caller) {
     return core_.Commit(std::move(transaction), checked_caller, /*drop_fence=*/nullptr, trace,
                         std::move(options));
@@ -180,7 +179,7 @@ Task<Result<Outcome>> NodeService::WaitForOperation(OperationRequest request) {
 }
 
 Task<Result<Outcome>> NodeService::AbortOperation(OperationRequest request) {
-  return core_.AbortForClient(std::move(request));
+  return core_.AbortOperation(std::move(request));
 }
 
 Task<Result<Outcome>> NodeService::AbortInHome(OperationRequest request) {

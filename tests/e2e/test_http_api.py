@@ -79,14 +79,6 @@ def test_idempotency_key_returns_the_first_outcome(node, other_node, namespace):
     assert error["error"] == "operation_id_reused"
 
 
-def test_plain_id_takes_effect_once_in_the_pool(node, other_node, namespace):
-    operation_id, unrelated = create_operation_id(), namespace + "-unrelated"
-    headers = {"Idempotency-Key": operation_id}
-    node.publish(namespace, "part", {"f": b"1"}, headers).expect(200)
-    other_node.publish(unrelated, "part", {"f": b"1"}, headers).expect(422)
-    other_node.request("DELETE", format_path(unrelated, "operations", operation_id)).expect(400)
-
-
 def test_wait_for_and_abort_an_operation(node, other_node, namespace):
     outcome = node.publish(namespace, "part", {"f": b"1"}).json
     path = format_path(namespace, "operations", outcome["operation_id"])

@@ -138,8 +138,6 @@ def find_excess_keys(cluster: LocalCluster, keys: list[str]) -> list[str]:
                 pass
             case ["unloaded", _]:  # A dropped namespace is listed until its receipts expire.
                 pass
-            case ["ids", _, _]:  # An id record stays as long as a receipt.
-                pass
             case ["zonal", *_]:  # A lost bucket keeps its cleanups pending.
                 pass
             case ["logs", log_id, "checkpoints", _] if log_id in open_log_ids:

@@ -95,13 +95,6 @@ class IdRace:
             (method, namespace, await self.recorder.send_request(method, path, timeout_s=0.3))
         )
 
-    def has_id_record(self):
-        """Releases before 0.6 store none, so their uses in disjoint namespaces are independent."""
-        replies = [reply for candidate in self.candidates for reply in candidate.answers]
-        replies += [reply for _, _, reply in self.lookups]
-        end_time = self.recorder.cluster.older_nodes_end_time
-        return self.aligned_home is None and all(reply.start >= end_time for reply in replies)
-
     def check_answers(self):
         has_abort = any(
             method == "DELETE" and reply.status != 400 for method, _, reply in self.lookups
@@ -113,14 +106,13 @@ class IdRace:
         ]
         for candidate in self.candidates:
             statuses = {reply.status for reply in candidate.answers}
-            others = [other for other in valid if other is not candidate]
             conflicts = [
                 other
-                for other in others
-                if self.has_id_record() or set(other.namespaces) & set(candidate.namespaces)
+                for other in valid
+                if other is not candidate and set(other.namespaces) & set(candidate.namespaces)
             ]
             expected = (
-                {400} if candidate not in valid else {200, 412, 422} if others else {200, 412}
+                {400} if candidate not in valid else {200, 412, 422} if conflicts else {200, 412}
             )
             self.recorder.counts[f"id race {sorted(statuses)}"] += 1
             if not statuses <= expected or (200 in statuses and len(statuses) > 1):
@@ -153,16 +145,8 @@ class IdRace:
                     other.answers[0] for other in self.candidates if other.is_committed()
                 ]
                 is_valid = any(self.have_equal_parts(reply, commit) for commit in commits)
-            elif reply.status == 400 and self.aligned_home is None:
-                is_valid = (
-                    method == "DELETE"
-                    and any(namespace not in other.namespaces for other in self.candidates)
-                    and not (commits and self.has_id_record())
-                )
-            elif reply.status == 412 and self.has_id_record():
-                is_valid = not any(other.is_committed() for other in self.candidates)
             elif reply.status == 400:
-                is_valid = self.aligned_home != namespace and all(
+                is_valid = self.aligned_home not in (None, namespace) and all(
                     commit.end > reply.start for commit in commits
                 )
             else:

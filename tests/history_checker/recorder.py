@@ -144,8 +144,8 @@ class Recorder:
             self.errors[f"{reply.status} {code} {text}"].append(
                 (round(reply.end, 2), method, target[:150])
             )
-            if reply.status == 400 and ("another home" in text or "does not mutate" in text):
-                return  # Its sender checks this answer.
+            if reply.status == 400 and "another home" in text:  # Its sender checks this answer.
+                return
             if self.cluster.permitted_errors.is_reply_permitted(target, reply):
                 return
             if code in (

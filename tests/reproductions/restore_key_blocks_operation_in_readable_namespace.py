@@ -3,7 +3,6 @@
 
 A token that can only read `source` restores it to its own namespace. Its Idempotency-Key is the id
 of a publish in `source` that has not arrived yet. With --control, the restore has another key.
-That id is derived, because any first use of a plain id reserves it in the whole pool (S215).
 """
 
 import json
@@ -35,7 +34,6 @@ with Deployment() as deployment:
         return connection.send_json(method, f"/v1/namespaces/source/{path}", body, headers)
 
     archive, operation_id = build_tar({"data": b"1"}), generate_operation_id()
-    operation_id = operation_id[:14] + "8000" + operation_id[18:]
     send_as("writer", "PUT", "parts/first", archive)
     if send_as("reader", "DELETE", f"operations/{operation_id}")[0] != 403:
         fail_setup("the abort with the read token did not get 403")

@@ -6,7 +6,6 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "format/shard_name.h"
-#include "pool/id_records.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -33,29 +32,6 @@ pb::Reply ConvertToBelowHorizon(pb::Reply reply) {
 bool IdClaims::AreComplete() const {
   return std::ranges::all_of(namespace_names_,
                              [this](const auto& name) { return IsComplete(name); });
-}
-
-Task<Result<std::optional<IdClaims::Denial>>> IdClaims::AcquireRecord(PoolAccess& pool,
-                                                                      TimePoint deadline) {
-  const IdRecord own_record(namespace_names_);
-  const OperationId id{CopyBytes<16>(operation_.operation_id())};
-  DEED_CO_ASSIGN_OR_RETURN(const IdRecord record,
-                           co_await own_record.CreateOrRead(pool, id, deadline));
-  if (record == own_record) {
-    co_return std::optional<Denial>();
-  }
-  if (record.IsAbort()) {  // A wait in another namespace finds the refusal only by its claim.
-    DEED_CO_RETURN_IF_ERROR((co_await Acquire(deadline)).status());
-  }
-  // The record has the effect of an abort, or of the claim of another operation.
-  Denial denial;
-  denial.reply.set_code(pb::Reply::OK);
-  pb::Receipt& receipt = *denial.reply.mutable_receipt();
-  receipt.set_operation_id(operation_.operation_id());
-  receipt.set_refusal(pb::Receipt::ABORTED);
-  receipt.set_mutation_digest(record.IsAbort() ? 0 : kUnknownUseDigest);
-  receipt.mutable_slot();
-  co_return std::optional(std::move(denial));
 }
 
 Task<Result<std::optional<IdClaims::Denial>>> IdClaims::Acquire(TimePoint deadline) {
@@ -244,22 +220,6 @@ void IdClaims::RecordIfUnwritten(const std::string& namespace_name, const pb::Re
   if (reply.is_namespace_unwritten()) {
     unwritten_names_.insert(namespace_name);
   }
-}
-
-Task<Status> RecordRestoreKey(PoolAccess& pool, OperationId id, TimePoint deadline) {
-  if (!NeedsIdRecord(id)) {
-    co_return Status();
-  }
-  // No namespace has that name. All restores share the record, since a key may serve several
-  // targets.
-  const IdRecord own_record(std::set{std::string()});
-  DEED_CO_ASSIGN_OR_RETURN(const IdRecord record,
-                           co_await own_record.CreateOrRead(pool, id, deadline));
-  co_return record == own_record
-      ? Status()
-      : MakeError(StatusCode::kOperationIdReused,
-                  "the key {} of the restore is aborted, or is the id of an operation",
-                  id.ToString());
 }
 
 Task<Status> ClaimRestoreKey(IdClaims::Dependencies dependencies, std::string namespace_name,

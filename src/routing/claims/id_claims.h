@@ -46,10 +46,6 @@ class IdClaims {
   // Returns true if the operation may be sent to its home shard by the current maps.
   bool AreComplete() const;
 
-  // S215. Returns nullopt if the id record has the namespaces of this operation. It must precede
-  // Acquire, since an abort follows a claim without regard to the record.
-  Task<Result<std::optional<Denial>>> AcquireRecord(PoolAccess& pool, TimePoint deadline);
-
   // Returns nullopt if AreComplete has become true. Fails with kUnavailable if a map has changed.
   Task<Result<std::optional<Denial>>> Acquire(TimePoint deadline);
 
@@ -100,9 +96,6 @@ class IdClaims {
   std::optional<Denial> denial_;
   std::set<std::string> unwritten_names_;
 };
-
-// S215. Fails with kOperationIdReused if `id` has the id record of an abort or an operation.
-Task<Status> RecordRestoreKey(PoolAccess& pool, OperationId id, TimePoint deadline);
 
 // Claims the key of a restore that reads or writes `namespace_name`. Fails with kOperationIdReused
 // if `id` is aborted or is that of an operation.

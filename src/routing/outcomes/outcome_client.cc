@@ -8,7 +8,6 @@
 #include "base/names.h"
 #include "format/collector.pb.h"
 #include "format/keys.h"
-#include "pool/id_records.h"
 #include "pool/namespace_listing.h"
 #include "routing/claims/id_claims.h"
 #include "routing/outcomes/outcome_decoding.h"
@@ -51,11 +50,7 @@ Task<Result<Outcome>> OutcomeClient::WaitForOutcome(OperationRequest request, Ti
 }
 
 Task<Result<Outcome>> OutcomeClient::AbortOperation(OperationRequest request, bool is_home,
-                                                    bool needs_id_record, TimePoint deadline) {
-  bool is_used_elsewhere = false;
-  if (needs_id_record) {
-    DEED_CO_ASSIGN_OR_RETURN(is_used_elsewhere, co_await IsUsedElsewhere(request, deadline));
-  }
+                                                    TimePoint deadline) {
   pb::Operation operation;
   operation.set_operation_id(std::string(ViewBytes(request.operation_id.bytes)));
   if (request.min_try_time_ms) {
@@ -65,17 +60,6 @@ Task<Result<Outcome>> OutcomeClient::AbortOperation(OperationRequest request, bo
     // S111: the operation may never pass this namespace, so a refusal here would prove nothing.
     if (!request.operation_id.PermitsHome(name)) {
       co_return co_await reader_.FindOutcome(name, operation.operation_id(), deadline);
-    }
-    if (is_used_elsewhere && name == request.home_namespace) {  // S215, for the same reason.
-      Result<pb::Reply> found =
-          co_await reader_.FindOutcome(name, operation.operation_id(), deadline);
-      if (!found.ok() || found->code() != pb::Reply::NO_RECEIPT) {
-        co_return found;
-      }
-      co_return MakeError(StatusCode::kInvalidArgument,
-                          "operation {} does not mutate namespace {}, so nothing was aborted; name "
-                          "a namespace that it mutates",
-                          request.operation_id.ToString(), QuoteText(name));
     }
     Result<pb::Reply> reply = co_await sender_.AbortInAllHomes(name, operation, deadline);
     if (!reply.ok()) {
@@ -114,20 +98,6 @@ Task<Result<Outcome>> OutcomeClient::FollowClaims(OperationRequest request, bool
     }
     co_return outcome;
   }
-}
-
-// Stores the id record of an abort, unless the id has one. Returns true if that is the record of an
-// operation that does not mutate the namespace of `request`.
-Task<Result<bool>> OutcomeClient::IsUsedElsewhere(const OperationRequest& request,
-                                                  TimePoint deadline) {
-  const IdRecord abort_record;
-  const Result<IdRecord> record =
-      co_await abort_record.CreateOrRead(pool_, request.operation_id, deadline);
-  if (!record.ok()) {
-    co_return Status(StatusCode::kUnavailable,
-                     pool_.controller->AddRepeatedError(record.status()).message());
-  }
-  co_return !record->IsAbort() && !record->HasNamespace(request.home_namespace);
 }
 
 // Versions before 0.4 stored no claims, so only its home knows an operation of theirs. That home is

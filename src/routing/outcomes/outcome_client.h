@@ -24,15 +24,13 @@ class OutcomeClient {
                                        TimePoint deadline);
 
   // `is_home` states that `request` certainly names the home.
-  Task<Result<Outcome>> AbortOperation(OperationRequest request, bool is_home, bool needs_id_record,
-                                       TimePoint deadline);
+  Task<Result<Outcome>> AbortOperation(OperationRequest request, bool is_home, TimePoint deadline);
 
  private:
   using NamespaceQuery = std::function<Task<Result<pb::Reply>>(const std::string& namespace_name)>;
 
   Task<Result<Outcome>> FollowClaims(OperationRequest request, bool is_home, NamespaceQuery query,
                                      TimePoint deadline);
-  Task<Result<bool>> IsUsedElsewhere(const OperationRequest& request, TimePoint deadline);
   Task<Status> CheckNoUnclaimedCommit(const OperationRequest& request, TimePoint deadline);
 
   PoolAccess& pool_;

@@ -20,7 +20,6 @@ struct EncodedTransaction {
   std::vector<Upload> uploads;
   Caller* caller = nullptr;  // See PeerRequest::caller.
   RequestTrace* trace = nullptr;
-  bool needs_id_record = false;
 };
 
 // Fails if the mutations are malformed or exceed a limit.

@@ -82,7 +82,6 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
       std::move(transaction.operation);
   request.caller = transaction.caller;
   call.submission.trace = transaction.trace;
-  call.needs_id_record = transaction.needs_id_record;
   AddIdentity(call, may_replace_id);
   if (const Status status = co_await AttachUploads(call.submission, call.uploads, deadline);
       !status.ok()) {
@@ -177,17 +176,13 @@ Task<Result<pb::Reply>> Submitter::SendToHome(Call& call) {
 }
 
 Task<Result<pb::Reply>> Submitter::RunTry(Call& call, IdClaims& claims) {
-  std::optional<IdClaims::Denial> denial;
-  if (call.needs_id_record) {
-    DEED_CO_ASSIGN_OR_RETURN(denial, co_await claims.AcquireRecord(pool_, call.deadline));
-    call.needs_id_record = denial.has_value();
-  }
-  if (!denial && !claims.AreComplete()) {
-    DEED_CO_ASSIGN_OR_RETURN(denial, co_await claims.Acquire(call.deadline));
-  }
-  if (denial) {
-    ++call.submission.try_count;
-    co_return co_await claims.AnswerDeniedOperation(*std::move(denial), call.deadline);
+  if (!claims.AreComplete()) {
+    DEED_CO_ASSIGN_OR_RETURN(std::optional<IdClaims::Denial> denial,
+                             co_await claims.Acquire(call.deadline));
+    if (denial) {
+      ++call.submission.try_count;
+      co_return co_await claims.AnswerDeniedOperation(*std::move(denial), call.deadline);
+    }
   }
   if (const pb::ShardMap& map = maps_.Get(call.home); !map.generations().empty()) {
     pb::Request& message = call.submission.request.message;

@@ -58,7 +58,6 @@ class Submitter {
     TimePoint deadline;
     Submission submission = {};
     bool has_blobs = false;
-    bool needs_id_record = false;
   };
 
   // Sets the home, the owner, the principal and the id of the operation.
