@@ -192,6 +192,9 @@ Task<Status> LogTail::CreateSeal() {
   }
   if (recorded_end) {
     DEED_CO_ASSIGN_OR_RETURN(recorded_end_position_, co_await recorded_end->Take());
+    if (recorded_end_position_ > view_->end_position) {  // The record is a witness too (S97).
+      pool_.guard->RecordAcknowledgedPosition(log_, *recorded_end_position_);
+    }
   }
   if (view_->end_position < pool_.guard->GetAcknowledgedPosition(log_) || HasPassedRecordedEnd()) {
     DEED_CO_RETURN_IF_ERROR((co_await PollView(kNoDeadline)).status());  // It reports a loss (S97).

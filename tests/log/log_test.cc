@@ -546,6 +546,19 @@ TEST_F(LogTest, CorruptFenceObjectAndEndRecordDoNotPreventASeal) {
   EXPECT_EQ((*view)->end_position, 1);
 }
 
+TEST_F(LogTest, SecondSealerReportsALossBelowTheRecordedEnd) {
+  const auto ask_witnesses = [](TimePoint) -> Task<Status> { co_return Status(); };
+  OpenLog();
+  CommitSegments(2);
+  ASSERT_TRUE(second_.runtime.Run(tail_.Seal(GetDeadline(), nullptr, ask_witnesses)).ok());
+  scheduler_.RunFor(1s);
+  ASSERT_TRUE(server_.objects().Delete(GetSlotKey(1)).ok());
+  ASSERT_TRUE(server_.objects().Delete(GetSlotKey(2)).ok());
+  LogTail tail(second_.pool, kLog);
+  EXPECT_EQ(second_.runtime.Run(tail.Seal(GetDeadline(), nullptr, ask_witnesses)).code(),
+            StatusCode::kCorrupt);
+}
+
 class ReopenedHeadTest : public LogTest {
  protected:
   void SetUp() override {
