@@ -6,6 +6,6 @@
 
 **Cause.** Each sealer creates that object, and the read-back of an existing one failed with `corrupt`.
 
-**Fix.** Only the object's existence matters, so a corrupt one counts as created. A corrupt record of the end counts as missing.
+**Fix.** Only the object's existence matters, so a corrupt one counts as created.
 
 **Tests.** The script, and `LogTest.CorruptFenceObjectAndEndRecordDoNotPreventASeal`.

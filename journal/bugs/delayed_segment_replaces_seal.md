@@ -1,19 +1,14 @@
-# A delayed segment replaced a seal on a store that drops conditions
+# A delayed segment replaces a seal on a store that drops conditions
 
-**Found by** the model-run fixer `store_losses`.
+**Open.** **Found by** the model-run fixer `store_losses`.
 
-**Symptom.** A killed leader's segment, which removed a part, arrived without its condition after the successor had taken over. Nobody had acknowledged it, and the successor kept the part. The collector sealed the log again behind that segment,
-counted the removal, and deleted the blob of the live part.
+**Symptom.** A killed leader's segment, which removes a part, arrives without its condition after the successor has taken over. Nobody has acknowledged it, and the successor keeps the part. The collector seals the log again behind that segment,
+counts the removal, and deletes the blob of the live part. Until the second seal, a load of the old term is `corrupt`.
 
-**Cause.** The seal was the only lasting record of a log's end, and its key is one that the writer writes too. The [fence object](unsafe_store_reopens_sealed_log.md) precedes the walk, so it cannot state the end.
+**Cause.** The seal is the only lasting record of a log's end, and its key is one that the writer writes too. The [fence object](unsafe_store_reopens_sealed_log.md) precedes the walk, so it cannot state the end.
 
-**Fix.** A node that has sealed the log of another process stores the end in `fences/<log>.end` (S131). Each later sealer reads that record beside its fence, and the collector always is one. It ends the log there, unless the later segments are
-known to be acknowledged. Nothing is overwritten, so a wrong record destroys no segment by itself.
+**Failed attempt** (53492a16, removed again). The sealer stored the end under a second key, and later sealers cut the log there. The model-run tester `late_fixes` found two losses in that.
+If an operator [restores a lost last segment](restored_segment_beyond_recorded_end_loses_blob.md), the collector cut it off, and deleted its blob, on a safe store. And a takeover that had already applied
+[the delayed segment](takeover_keeps_segment_beyond_recorded_end.md) kept it, while the collector did not. A sealer cannot tell a delayed segment from a restored one, and each table may have another end.
 
-**Failed attempt.** The sealer first waited for that write. `PeersCommitWithinTwoSecondsOfAPause` then took up to 2.17 s in 2 of its 20 seeds. The write now runs beside the takeover.
-
-**Cost.** One PUT and one GET for each such seal, and one more object that is never deleted.
-
-**Limits.** The record is missing if its sealer exits within that write, or if the writer has sealed its own log. A load that seals nothing still sees the segment. It is `corrupt` until the successor has a checkpoint.
-
-**Tests.** The script, and `LogTest.SecondSealerEndsTheLogBeforeASegmentThatHasReplacedTheSeal`.
+**Test.** The script is expected to fail.

@@ -33,7 +33,7 @@ A [fence object](unsafe_store_reopens_sealed_log.md) keeps a delayed write of th
 | Case | Shown by |
 |---|---|
 | A delayed seal replaces an unacknowledged segment, which another node may have read and served. | `REACH_SEAL_REPLACES_SEGMENT` in `model/unsafe_store.pml` |
-| [A delayed segment replaces a seal](delayed_segment_replaces_seal.md) whose end nobody has recorded. | Its script, without that record |
+| [A delayed segment replaces a seal](delayed_segment_replaces_seal.md). | Its script |
 | A proxy repeats a write of the head that it has answered. | `ReopenedHeadTest.KnownBugProxyRepeatsAnAnsweredWriteOfTheHead` |
 | A delayed write replaces a binding. | The argument below |
 | The store answers from an outdated replica. | `REACH_STALE_HEAD_LOSES_SEGMENT` |

@@ -9,10 +9,8 @@
 #include "attempt/listing.h"
 #include "attempt/register.h"
 #include "attempt/store_controller.h"
-#include "base/logging.h"
 #include "format/keys.h"
 #include "log/checkpoint.h"
-#include "log/log_end.h"
 #include "log/log_evidence.h"
 #include "log/log_options.h"
 #include "log/segment_copy.h"
@@ -168,12 +166,6 @@ Task<Status> LogTail::CreateSeal() {
       check = SpawnFuture(scope, condition_check_(pool_.runtime.GetTime() + kStallTimeout));
     }
   };
-  // S131. A process that seals its own log has no witnesses.
-  std::optional<Future<Result<std::optional<uint64_t>>>> recorded_end;
-  if (witness_query_) {
-    recorded_end =
-        SpawnFuture(scope, FindLogEnd(pool_, log_, pool_.runtime.GetTime() + kStallTimeout));
-  }
   start_check();  // It runs beside the fence if the log is known to need a seal.
   const TimePoint fence_deadline = pool_.runtime.GetTime() + kStallTimeout;
   const Future<Status> creation =
@@ -190,20 +182,13 @@ Task<Status> LogTail::CreateSeal() {
   if (witness_query_ && !view_->is_sealed) {
     DEED_CO_RETURN_IF_ERROR(co_await witness_query_(pool_.runtime.GetTime() + kStallTimeout));
   }
-  if (recorded_end) {
-    DEED_CO_ASSIGN_OR_RETURN(recorded_end_position_, co_await recorded_end->Take());
-    if (recorded_end_position_ > view_->end_position) {  // The record is a witness too (S97).
-      pool_.guard->RecordAcknowledgedPosition(log_, *recorded_end_position_);
-    }
-  }
-  if (view_->end_position < pool_.guard->GetAcknowledgedPosition(log_) || HasPassedRecordedEnd()) {
+  if (view_->end_position < pool_.guard->GetAcknowledgedPosition(log_)) {
     DEED_CO_RETURN_IF_ERROR((co_await PollView(kNoDeadline)).status());  // It reports a loss (S97).
   }
   if (check) {
     DEED_CO_RETURN_IF_ERROR(co_await check->Take());
   }
   DEED_CO_RETURN_IF_ERROR(co_await fence_object.Take());
-  const bool records_end = recorded_end && !recorded_end_position_ && !view_->is_sealed;
   while (!view_->is_sealed) {
     // Whoever wins a slot, the next refresh reads it and checks it against the floor (S8).
     const std::vector<uint64_t> slots = view_->empty_slots;
@@ -214,31 +199,7 @@ Task<Status> LogTail::CreateSeal() {
         [&](size_t index) { return CreateSealAt(slots[index], end_position, deadline); }));
     DEED_CO_RETURN_IF_ERROR((co_await PollView(kNoDeadline)).status());
   }
-  if (records_end) {  // A takeover does not wait for it, but has three writes ahead of it.
-    end_recording_.Spawn(
-        RecordLogEnd(pool_, log_, view_->end_position, pool_.runtime.GetTime() + kStallTimeout));
-  }
   co_return Status();
-}
-
-// Returns true if a segment that was never acknowledged has replaced the seal. An acknowledged one
-// is there because the store had lost it, and somebody has restored it.
-bool LogTail::HasPassedRecordedEnd() const {
-  return recorded_end_position_ && head_.state() == pb::Head::FENCED &&
-         *recorded_end_position_ < GetEndPosition() &&
-         *recorded_end_position_ >= std::max({head_.floor(), head_.durable_position(),
-                                              pool_.guard->GetAcknowledgedPosition(log_)});
-}
-
-// Successors have continued from the recorded end, so the later segments must never take effect.
-void LogTail::ReturnToRecordedEnd() {
-  GetLogger().error("a segment has replaced the seal {}; the store has ignored a condition",
-                    ObjectId::ForSegment(log_, *recorded_end_position_).ToKey());
-  segments_.resize(*recorded_end_position_ - checkpoint_->position());
-  copied_slots_.erase(copied_slots_.lower_bound(GetEndPosition()), copied_slots_.end());
-  end_ = {.has_seal = true};
-  has_replaced_seal_ = true;
-  PublishView();
 }
 
 Task<Status> LogTail::CreateSealAt(uint64_t sequence, uint64_t end_position, TimePoint deadline) {
@@ -286,12 +247,6 @@ Task<Result<bool>> LogTail::ExtendView(uint64_t position, TimePoint deadline) {
 }
 
 Task<Status> LogTail::ReadView(TimePoint deadline) {
-  if (HasPassedRecordedEnd()) {
-    ReturnToRecordedEnd();
-  }
-  if (has_replaced_seal_) {
-    co_return Status();
-  }
   const bool is_poll = !std::exchange(has_refresh_request_, false);
   if (!std::exchange(has_poll_request_, false)) {
     DEED_CO_ASSIGN_OR_RETURN(const bool is_done,

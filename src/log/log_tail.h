@@ -5,7 +5,6 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <set>
 #include <vector>
 
@@ -95,8 +94,6 @@ class LogTail {
   Task<Status> ReadView(TimePoint deadline);
   Task<Result<bool>> ExtendView(uint64_t position, TimePoint deadline);
   Task<Status> CreateSeal();
-  bool HasPassedRecordedEnd() const;
-  void ReturnToRecordedEnd();
   Task<> StoreWitnessedPosition(uint64_t position);
   Task<Status> FollowHead(TimePoint deadline);
   Task<Result<SlotReads>> Walk(TaskScope& scope, TimePoint deadline,
@@ -130,13 +127,9 @@ class LogTail {
   uint64_t requested_position_ = 0;   // The greatest argument of ReadUpTo.
   std::set<uint64_t> copied_slots_;
   End end_;
-  // Where another sealer has ended the log. Only Seal with a `witness_query` reads it.
-  std::optional<uint64_t> recorded_end_position_;
-  bool has_replaced_seal_ = false;  // The view ends there although the slot holds a segment.
   // The greatest position that any segment or mirror reports as durable.
   uint64_t reported_position_ = 0;
   std::shared_ptr<const LogView> view_;
-  TaskScope end_recording_{pool_.runtime};
   Coalescer first_head_reader_;
   Coalescer refresher_;
   Coalescer sealer_;

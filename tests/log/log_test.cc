@@ -509,54 +509,14 @@ TEST_F(LogTest, SegmentThatReplacesASealIsNotAcknowledged) {
   EXPECT_FALSE(WaitUntilEffective(position).ok());
 }
 
-TEST_F(LogTest, SecondSealerEndsTheLogBeforeASegmentThatHasReplacedTheSeal) {
-  const auto ask_witnesses = [](TimePoint) -> Task<Status> { co_return Status(); };
-  OpenLog();
-  CommitSegments(1);
-  BlockSlot(1);
-  const uint64_t position = Append();
-  scheduler_.RunFor(100ms);
-  first_.runtime.PauseMachine();
-  ASSERT_EQ((*second_.runtime.Run(tail_.Seal(GetDeadline(), nullptr, ask_witnesses)))->end_position,
-            1);
-  scheduler_.RunFor(1s);
-  server_.SetDefects({.ignores_conditions = true});
-  server_.SetFaults({{.key_prefix = GetHeadKey(kLog), .client = "first", .read_error = 1},
-                     {.key_prefix = GetSlotKey(1), .client = "first", .read_error = 1}});
-  first_.runtime.Resume();
-  ASSERT_FALSE(WaitUntilEffective(position).ok());
-  ASSERT_EQ(DecodeTrailer(server_.objects().Get(GetSlotKey(1))->body)->kind, ObjectKind::kSegment);
-
-  LogTail tail(second_.pool, kLog);
-  const LogView view = **second_.runtime.Run(tail.Seal(GetDeadline(), nullptr, ask_witnesses));
-  EXPECT_TRUE(view.is_sealed);
-  EXPECT_EQ(view.end_position, 1);
-  EXPECT_EQ(view.segments.size(), 1);
-  EXPECT_EQ((*second_.runtime.Run(tail.Refresh(GetDeadline())))->end_position, 1);
-}
-
-TEST_F(LogTest, CorruptFenceObjectAndEndRecordDoNotPreventASeal) {
+TEST_F(LogTest, CorruptFenceObjectDoesNotPreventASeal) {
   OpenLog();
   CommitSegments(1);
   ASSERT_TRUE(server_.objects().Overwrite(GetFenceKey(kLog), Cord()).ok());
-  ASSERT_TRUE(server_.objects().Overwrite(GetFenceKey(kLog) + ".end", Cord("damaged")).ok());
   const auto view = second_.runtime.Run(
       tail_.Seal(GetDeadline(), nullptr, [](TimePoint) -> Task<Status> { co_return Status(); }));
   ASSERT_TRUE(view.ok()) << view.status().message();
   EXPECT_EQ((*view)->end_position, 1);
-}
-
-TEST_F(LogTest, SecondSealerReportsALossBelowTheRecordedEnd) {
-  const auto ask_witnesses = [](TimePoint) -> Task<Status> { co_return Status(); };
-  OpenLog();
-  CommitSegments(2);
-  ASSERT_TRUE(second_.runtime.Run(tail_.Seal(GetDeadline(), nullptr, ask_witnesses)).ok());
-  scheduler_.RunFor(1s);
-  ASSERT_TRUE(server_.objects().Delete(GetSlotKey(1)).ok());
-  ASSERT_TRUE(server_.objects().Delete(GetSlotKey(2)).ok());
-  LogTail tail(second_.pool, kLog);
-  EXPECT_EQ(second_.runtime.Run(tail.Seal(GetDeadline(), nullptr, ask_witnesses)).code(),
-            StatusCode::kCorrupt);
 }
 
 class ReopenedHeadTest : public LogTest {

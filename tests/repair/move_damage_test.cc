@@ -371,7 +371,6 @@ TEST_F(MoveDamageTest, SecondSealDoesNotHideALostEnd) {
   cluster.CrashNode(successor);
   const std::vector<std::string> keys = ListSegments(log);
   DeleteObjects({keys.begin() + kept_count, keys.end()});
-  DeleteObjects({GetFenceKey(log) + ".end"});  // It would prevent the second seal.
   sim::SimNode& third = cluster.StartNode("third");
   ASSERT_THAT(Publish(third, "second", "later"), IsCommitted());
   cluster.CrashNode(third);
