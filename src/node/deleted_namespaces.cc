@@ -57,6 +57,9 @@ Task<Status> RemoveUnwrittenNames(NodeComponents& node, const std::set<std::stri
   const TimePoint read_deadline = node.runtime.GetTime() + budget.duration;
   std::set<std::string> unwritten_names;
   std::vector<std::string> written_names;
+  const auto check_failure = [&](const Status& error) {
+    return node.runtime.GetTime() < deadline ? node.pool.guard->status() : error;
+  };
   const auto check = [&](size_t index) -> Task<Status> {
     if (node.runtime.GetTime() >= read_deadline) {
       co_return Status();
@@ -64,14 +67,19 @@ Task<Status> RemoveUnwrittenNames(NodeComponents& node, const std::set<std::stri
     const Result<ShardDrops> shards =
         co_await node.revisions.ReadDrops(candidates[index], std::min(deadline, read_deadline));
     if (!shards.ok()) {
-      co_return node.runtime.GetTime() < deadline ? node.pool.guard->status() : shards.status();
+      co_return check_failure(shards.status());
     }
     if (std::ranges::any_of(shards->fence.indexes(), std::identity())) {
       written_names.push_back(candidates[index]);
-    } else {
+      co_return Status();
+    }
+    // A read already shows the parts of a committed intent, which has no index yet.
+    const Result<PartPage> page = co_await node.lister.ListPage(candidates[index], {.limit = 1},
+                                                                std::min(deadline, read_deadline));
+    if (page.ok() && page->parts.empty()) {
       unwritten_names.insert(candidates[index]);
     }
-    co_return Status();
+    co_return page.ok() ? Status() : check_failure(page.status());
   };
   DEED_CO_RETURN_IF_ERROR(
       co_await RunInParallel(node.runtime, candidates.size(), kMaxPositionReadsInFlight, check));

@@ -53,6 +53,25 @@ TEST(NamespaceListingTest, OmitsTheNamespacesThatHaveOnlyReceipts) {
   EXPECT_EQ(cluster.server().objects().ListKeys("unwritten/").size(), 3);
 }
 
+TEST(NamespaceListingTest, HasANamespaceWhoseFirstCommitIsNotYetResolved) {
+  sim::Cluster cluster({.latency = kS3Latency});
+  cluster.default_config().tuning.placement.min_tenure = 60min;
+  sim::SimNode& first = cluster.StartNode("first");
+  sim::SimNode& second = cluster.StartNode("second");
+  ASSERT_THAT(Publish(first, "a", "part"), IsCommitted());
+  ASSERT_THAT(Commit(second, {{Remove{"b", "part"}}}), IsRefused(Reason::kNotFound));
+  cluster.scheduler().RunFor(1s);
+  ASSERT_THAT(cluster.server().objects().ListKeys("unwritten/"), testing::SizeIs(1));
+  SpawnFuture(first.tasks(), first.core().Commit({{Rename{"a", "part", "part", "b"}}}));
+  cluster.scheduler().RunUntil([&] { return cluster.GetCounters()["shard.commits"] > 0; });
+  cluster.CrashNode(second);  // Before it has logged the resolution of its intent.
+  cluster.scheduler().RunFor(300ms);
+  cluster.CrashNode(first);
+  sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
+  ASSERT_THAT(ListNames(reader, "b"), ElementsAre("part"));
+  EXPECT_THAT(ListNamespaces(reader)->namespace_names, ElementsAre("a", "b"));
+}
+
 TEST(NamespaceListingTest, ALeaderMarksAnUnwrittenNamespaceThatLacksItsMarker) {
   sim::Cluster cluster;
   sim::SimNode& first = cluster.StartNode("first");
