@@ -18,6 +18,7 @@ one that it sent exactly once, with a success reply and a later read that found 
 
 **Cost.** One more PUT for each seal, beside that of the head, and one object that is never deleted. One GET for each checkpoint. One GET for each segment from a release request, a retransmitted head or the start of a log until the next checkpoint.
 In seeds 1 to 4, the publish p99 of `brownout` is 317 to 352 ms instead of 316 to 340, and that of `throttled_bucket_settled` 491 to 660 ms instead of 435 to 539. Both targets are now marked as missed.
+So is its `settled_read_limit_ratio <= 1.1`, a mark of request cost: seeds 1 to 4 have 1.11, 1.05, 1.11 and 1.08, against 1.06, 1.05, 1.07 and 1.11 before. That difference may be chance.
 
 A takeover first waited for the object before its walk. With a slow PUT, `PeersCommitWithinTwoSecondsOfAPause` then took 2.03 s in one seed. The walk now needs only the fenced head, and a late object costs one more read of the head beside it.
 
