@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <string_view>
 #include <tuple>
 #include <utility>
 
@@ -38,6 +39,8 @@ constexpr double kBackgroundLoad = 200;
 constexpr int kLateLogReadFactor = 4;
 // With fewer bytes in flight, more links would not make the writes faster.
 constexpr size_t kMinLateLogBytes = size_t{2} << 20;
+
+constexpr std::string_view kRepeatedSplitReason = "an earlier try of this split was abandoned";
 
 uint32_t GetPermittedShardCount(const ShardLeader& shard) {
   const uint32_t count = shard.control().properties().max_shard_count();
@@ -203,9 +206,12 @@ std::optional<ShardPlan> Resharder::TakeProposedPlan(ShardLeader& shard) const {
   }
   const pb::ShardRequest::SplitProposal& plan = proposal->plan;
   const uint32_t count = std::min(plan.shard_count(), GetMaxShardCount(shard));
-  return count > GetShardCount(map, proposal->generation)
-             ? std::optional(ShardPlan{count, plan.leader_capacity(), plan.load(),
-                                       "the leader of another shard has proposed it"})
+  const uint32_t old_count = GetShardCount(map, proposal->generation);
+  // A sole shard gets proposals only from RepeatAbandonedSplit.
+  const std::string_view reason =
+      old_count == 1 ? kRepeatedSplitReason : "the leader of another shard has proposed it";
+  return count > old_count
+             ? std::optional(ShardPlan{count, plan.leader_capacity(), plan.load(), reason})
              : std::nullopt;
 }
 
@@ -264,8 +270,11 @@ Task<> Resharder::PlaceNewShards(const ShardLeader& shard, const ShardPlan& plan
        number <= new_count && new_count > old_count; ++number) {
     new_shards.emplace_back(GetShardName(GetNamespaceOfShard(shard.namespace_name()), number));
   }
-  co_await balancer_.RunMoves(PlanShardPlacement(members_, new_shards, plan.load / new_count),
-                              runtime_.GetTime() + kPlacementTimeout);
+  // The abandoned try has placed the shards. A second placement would only permute their leaders.
+  if (plan.reason != kRepeatedSplitReason) {
+    co_await balancer_.RunMoves(PlanShardPlacement(members_, new_shards, plan.load / new_count),
+                                runtime_.GetTime() + kPlacementTimeout);
+  }
   // This node leads the others. The step would bind them too, but while it stops the writes.
   const TimePoint deadline = runtime_.GetTime() + kPlacementTimeout;
   std::ignore =

@@ -126,9 +126,11 @@ TEST_F(ShardTest, TheSuccessorRepeatsASplitWithoutMeasuringTheLoadAgain) {
   });
   ASSERT_NE(leader, nodes.end());
   cluster.CrashNode(**leader);
+  const auto move_count = GetCounter("node.moves");
   cluster.scheduler().RunFor(4s);
   EXPECT_EQ(GetCounter("shard.repeated_splits"), 1);
   EXPECT_EQ(GetCounter("shard.splits"), 1);
+  EXPECT_EQ(GetCounter("node.moves"), move_count) << "the new shards were placed again";
 }
 
 TEST_F(ShardTest, TheFirstShardRunsOnlyAProposalOfItsGeneration) {
