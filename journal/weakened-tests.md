@@ -271,21 +271,36 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 |---|---|
 | `deed bench` bounds and deletes its uploads | Restored. The workload of the fault runs turns off both. |
 | `ASlowNetworkEndsTheLeasesWithoutAFence` | Deleted with [the claim lease](bugs/known_k13_restored_witness_misses_reused_id.md). |
-| `recovery_s` of bursts and outages | Replaced by two enforced ratios, after [a review](test-review-fleet-and-features.md#repairs). The old targets were never enforced. |
+| `recovery_s` of bursts and outages | Replaced by two enforced ratios, after [a review](test-review-fleet-and-features.md#repairs). The old targets were never enforced. After an outage the limit is 2.5, which seeds 2 and 3 missed at 0.5.0. |
 | Retries of the multipart calls of 0.2 | Not restored. They get 400, and the changelog has the upgrade step. |
 | The history checker spares a log's last 20 segments | Not restored, while lost last segments are a known issue. |
-| The history checker's expired feeds and unnamed parts | Kept. They apply only to transfers, for which the manual permits them. |
+| The history checker's expired feeds and unnamed parts | Kept. They apply only to transfers, for which the manual permits them. A missing `sequence` passes only beside 0.4.0. |
 | `view_lacks_part` skips restores | Kept. A time selects one of several states, so that planted fault need not be one. |
 | The load check excuses a missing catalog run | Restored. That very run must have been released during the load. |
 | The damage oracle after a takeover, a view's reference in another shard, and gateway writes without an id | Kept. The first requires all parts instead, the second follows S117, and the third is a known issue. |
 | Continuations and mixed generations of format 3 | Not restored in the simulator, since no code writes them. Sample pools test them. |
 | The snapshot of 600,000 parts | Restored as `snapshot_of_large_table_times_out`. |
-| Scenarios with `--split-load 1500` | Kept. They have their original options and limits, and further scenarios have the default. |
-| `shutdown_s` of `idle_namespaces`, `recovery_s` of `limited_links_paused_shard_leader` | Not restored. They hold only in most seeds. |
+| Scenarios with `--split-load 1500` | Kept. They have their original options and limits, and further scenarios have the default. `default_split_killed_during_split` still misses its 5 s. |
+| `shutdown_s` of `idle_namespaces`, `recovery_s` of `limited_links_paused_shard_leader` | Not restored. They hold only in most seeds. `target_many_writers` still runs 11 s instead of 16. |
 | `./run mutants` | See [the run on 0.6.0](mutation-check.md#the-run-on-060). |
-| CI omits the fixed reproductions and the upgrade tests | Still so. On 6b1a7d9c, 542 of those scripts passed in 23 minutes. One lacked Ceph, one the Java SDK, and one the path of 0.4.0, which is repaired. |
+| CI omits the fixed reproductions and the upgrade tests | Still so, and the expected failures are not strict. On 6b1a7d9c, 542 of those scripts passed in 23 minutes. One lacked Ceph, one the Java SDK, and one the path of 0.4.0, which is repaired. |
 
 Of the tests that failed with some seeds, `key_write_limit`, `target_guarded_inserts`, `starved_machine` and `throttled_bucket_settled` pass seeds 2 to 8 on 6b1a7d9c.
 The slow store path is [traced](bugs/slow_witness_ends_degradation.md).
 
 The differential test of DuckDB fails in about 1 of 200 new seeds, because DuckDB's own table changes the sign of a zero. Its generator no longer draws the nested defaults that a pool refuses.
+
+## Changed with the later fixes of 0.6.0
+
+Four model-run testers who wrote none of these changes have checked them. They found the other changed tests as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| The p99 marks of three zonal scenarios, `brownout` and `throttled_bucket_settled` are `missed` | Weaker. They are costs of [the zonal default](../docs/zonal-logs.md) and of [the fence object](bugs/unsafe_store_reopens_sealed_log.md). Looser limits are enforced. |
+| `settled_read_limit_ratio` of `throttled_bucket_settled`: 1.1 is `missed`, and 1.15 is enforced | Weaker. It measures request cost, and not pure speed. |
+| `BusyLogsMergeAndReadersLearnTheRoutesByGossip` waits 26 s instead of 20 | Looser, but justified: 60 seeds merge after 8 to 25 s. |
+| `known_k47_busy_log_stalls_after_short_outage` tolerates 2 timeouts in 5 outages | Weaker. The remaining stall is a known issue without an expected failure. |
+| A drop no longer has to release former runs in the tests of hidden parts | Follows [the fix](bugs/undone_drop_forgets_hidden_parts.md). |
+| The history checker's `--zonal` and some scenarios of the simulator | They now cover only the default, `zonal-fallback`. |
+| The mutant `copy_does_not_raise_index` names a unit test | Weaker for the simulator. |
+| The DuckDB generator omits some nested defaults | Slightly weaker. A pool refuses them. |

@@ -9,7 +9,6 @@ correct clock. With --control, the store answers. Needs cc.
 
 import contextlib
 import http.client
-import json
 import threading
 
 from _collector import set_store_faults
@@ -22,8 +21,7 @@ from _stores_helpers import IS_CONTROL
 def commit_without_reply(deployment, connection, mutations):
     def send_transaction():
         with contextlib.suppress(OSError, http.client.HTTPException):  # The node is killed.
-            # The record of a plain id would need a reply before the segment is written.
-            connection.send_json("POST", "/v1/transactions", json.dumps({"mutations": mutations}))
+            connection.send_transaction(mutations)
 
     if IS_CONTROL:
         connection.commit_transaction(mutations)
