@@ -43,6 +43,7 @@ class FalseWriteCheck {
 
   Task<Status> Run() {
     Backoff backoff(pool_.runtime, 10ms, 200ms);
+    Backoff rotation_backoff(pool_.runtime, 10ms, 10ms);
     do {
       DEED_CO_ASSIGN_OR_RETURN(const bool is_ambiguous, co_await SendWrites(PrepareFalseWrites()));
       if (is_ambiguous) {
@@ -58,12 +59,19 @@ class FalseWriteCheck {
           co_await TryAddRegisters(kThrottledRegisterCount - kTrialRegisterCount);
         }
       }
-    } while (co_await backoff.Wait(deadline_));
+    } while (co_await (IsRotatingKeys() ? rotation_backoff : backoff).Wait(deadline_));
     co_return MakeError(StatusCode::kUnavailable, "no write with a false condition was refused");
   }
 
  private:
   enum class Kind { kCreate, kOverwrite };
+
+  // Returns true if the store limits only single keys, and each retry goes to other keys. A longer
+  // delay would then relieve no key.
+  bool IsRotatingKeys() const {
+    return registers_.entries.size() >= kThrottledRegisterCount &&
+           !pool_.controller->writes().IsLimited();
+  }
 
   // Sends one write to each of `count` new keys, and adds those that the store acknowledges.
   // Returns false if it throttles one: that limit is the bucket's, since the key had no write.
