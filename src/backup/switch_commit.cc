@@ -248,18 +248,29 @@ Task<Result<bool>> CommitSwitchMutations(const Destination& destination,
   if (!snapshot && NeedsTooMuchMemory(outcome) && std::ranges::any_of(mutations, changes_part)) {
     co_return RequireCommitted(outcome).WithDetail(OversizedSwitch{});
   }
-  if (!snapshot || !NeedsTooMuchMemory(outcome)) {
+  // A deletion has two phases, which read no manifest for a drop. Any other drop has its own
+  // switch.
+  const bool has_deletion = std::ranges::any_of(mutations, [](const Mutation& mutation) {
+    return std::holds_alternative<DeleteNamespace>(mutation);
+  });
+  const std::optional<Drop> drop = TakeMutation<Drop>(mutations);
+  if (!NeedsTooMuchMemory(outcome) || has_deletion || (!snapshot && !drop)) {
     DEED_CO_RETURN_IF_ERROR(RequireCommitted(outcome));
     co_return outcome.operation_id == operation_id;
   }
   destination.pool().runtime().Count<"backup.replaced_snapshots">();
-  TakeMutation<Drop>(mutations);
-  if (!MayHaveProperties(snapshot->to_namespace)) {
-    DEED_CO_RETURN_IF_ERROR(
-        co_await destination.CommitFenced({CreateOwnPartsDrop(snapshot->to_namespace)}));
-    DEED_CO_RETURN_IF_ERROR(co_await CopyNamespace(destination, *snapshot));
+  const std::string& name = snapshot ? snapshot->to_namespace : drop->namespace_name;
+  if (!MayHaveProperties(name)) {
+    DEED_CO_RETURN_IF_ERROR(co_await destination.CommitFenced({CreateOwnPartsDrop(name)}));
+    if (snapshot) {
+      DEED_CO_RETURN_IF_ERROR(co_await CopyNamespace(destination, *snapshot));
+    }
   } else {
-    DEED_CO_RETURN_IF_ERROR(co_await AppendTransfer(destination, *snapshot, mutations));
+    const Snapshot next_state = snapshot.value_or(Snapshot{GetAssemblyNamespace(name), name});
+    if (!snapshot) {
+      DEED_CO_RETURN_IF_ERROR(co_await destination.ClearAssembly(next_state.namespace_name));
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await AppendTransfer(destination, next_state, mutations));
   }
   DEED_CO_RETURN_IF_ERROR(RequireCommitted(co_await CommitAfterJoins(destination, mutations)));
   co_return false;

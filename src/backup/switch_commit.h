@@ -25,10 +25,10 @@ Task<Result<std::vector<Mutation>>> AssembleSwitch(const Destination& destinatio
                                                    std::string namespace_name,
                                                    std::vector<Mutation> mutations);
 
-// Commits `mutations` as `operation_id`, and returns true. If their snapshot needs too much memory,
-// or a split table gets another delimiter, it commits others with that effect, and returns false.
-// An interruption can then leave a table with `max_shards` 1, or an internal namespace incomplete,
-// so such a switch must be stored and enabled.
+// Commits `mutations` as `operation_id`, and returns true. If their snapshot or drop needs too much
+// memory, or a split table gets another delimiter, it commits others with that effect, and returns
+// false. An interruption can then leave a table with `max_shards` 1, or an internal namespace
+// incomplete, so such a switch must be stored and enabled.
 Task<Result<bool>> CommitSwitchMutations(const Destination& destination,
                                          std::vector<Mutation> mutations, OperationId operation_id);
 

@@ -122,3 +122,30 @@ def test_kept_parts_exceed_the_clones_of_one_transaction(source, backup):
         lead_table(node)
         run_json(source, *backup.command)
     assert list_manifest_ids(backup, "t") == list_manifest_ids(source, "t")
+
+
+@pytest.mark.parametrize("mutation_type", ["drop", "delete_namespace"])
+@pytest.mark.parametrize("part_count", [6000, 10_400])
+def test_dropped_parts_exceed_the_memory_of_their_leader(source, backup, part_count, mutation_type):
+    """The planned switch has a removal for each part, or one drop for over 10,000 parts."""
+    writer = source.nodes[0]
+    publish_parts(writer, "a", {"moved": {"f": b"1"}})
+    put = {"type": "put", "namespace": "t", "empty": True}
+    for batch in range(part_count // 200):
+        put["attributes"] = {"columns": os.urandom(6000).hex()}
+        writer.commit(*(put | {"name": f"{batch}_{row}"} for row in range(200))).expect(200)
+    run_json(source, *backup.command)
+    writer.commit({"type": mutation_type, "namespace": "t"}).expect(200)
+    rename = {"type": "rename", "namespace": "a", "name": "moved", "to_name": "moved"}
+    writer.commit(rename | {"to_namespace": "z"}).expect(200)
+    with run_backup_node(backup, "small", "--memory-limit", "256MiB") as node:
+        lead_table(node)
+        for namespace in ("a", "z"):
+            node.commit({"type": "remove", "namespace": namespace, "name": "absent"}).expect(412)
+        run_json(source, *backup.command)
+        assert run_json(source, *backup.command)["copied_parts"] == 0
+        backup.run_deed("recover")
+        assert list_manifest_ids(backup, "z") == list_manifest_ids(source, "z")
+        assert not list_manifest_ids(backup, "a")
+        assert not list_manifest_ids(backup, "t")
+        node.publish("t", "after_recovery", {}).expect(200 if mutation_type == "drop" else 412)
