@@ -8,6 +8,8 @@
 
 #include "duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp"
 #include "duckdb/common/multi_file/multi_file_function.hpp"
+#include "duckdb/execution/operator/scan/physical_table_scan.hpp"
+#include "duckdb/optimizer/optimizer.hpp"
 #include "duckdb/parallel/pipeline.hpp"
 #include "duckdb/parallel/thread_context.hpp"
 #include "duckdb/parser/tableref/table_function_ref.hpp"
@@ -144,13 +146,24 @@ TableFunction GetParquetScan(ClientContext& context) {
       .functions.GetFunctionByOffset(0);
 }
 
+// Omits the filters of joins if the rule RemoveJoinFiltersBelowLimits is disabled.
+optional_ptr<TableFilterSet> SelectFilters(ClientContext& context,
+                                           const TableFunctionInitInput& input) {
+  if (input.op && input.op->type == PhysicalOperatorType::TABLE_SCAN &&
+      Optimizer::OptimizerDisabled(context, OptimizerType::EXTENSION)) {
+    return input.op->Cast<PhysicalTableScan>().table_filters.get();
+  }
+  return input.filters;
+}
+
 unique_ptr<GlobalTableFunctionState> StartScan(ClientContext& context,
                                                TableFunctionInitInput& input) {
   // The Parquet scan calls DynamicFilterPushdown only if it has a filter set, which it only reads.
   static TableFilterSet empty_filter_set;
+  optional_ptr<TableFilterSet> filters = SelectFilters(context, input);
   TableFunctionInitInput parquet_input(input.bind_data, input.column_ids, {},
-                                       input.filters ? input.filters.get() : &empty_filter_set,
-                                       nullptr, input.op);
+                                       filters ? filters.get() : &empty_filter_set, nullptr,
+                                       input.op);
   auto state = GetParquetScan(context).init_global(context, parquet_input);
   // The filters have selected the parts. ScanOutput applies them to the rows.
   state->Cast<MultiFileGlobalState>().filters = nullptr;
@@ -178,7 +191,8 @@ unique_ptr<LocalTableFunctionState> StartScanThread(ExecutionContext& context,
   auto state = make_uniq<ScanThreadState>();
   state->parquet_scan = GetParquetScan(context.client);
   state->parquet_state = state->parquet_scan.init_local(context, input, global_state);
-  state->output.emplace(context.client, types, input.filters, !needs_batch_index);
+  state->output.emplace(context.client, types, SelectFilters(context.client, input),
+                        !needs_batch_index);
   return state;
 }
 

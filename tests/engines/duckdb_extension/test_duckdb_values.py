@@ -75,6 +75,7 @@ def test_join_filters_no_rows_below_a_limit(attach, subquery, expected_count):
     process.run_sql("CREATE TABLE customers AS SELECT 7::BIGINT customer; SET threads = 1")
     query = f"SELECT count(sample) FROM ({subquery}) sample JOIN customers USING (customer)"
     assert process.run_sql(query) == [[expected_count]]
+    assert process.run_sql(f"SET disabled_optimizers = 'extension'; {query}") == [[expected_count]]
 
 
 def test_distinct_from_within_or_selects_null(attach):
