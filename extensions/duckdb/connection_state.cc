@@ -3,9 +3,9 @@
 #include <string_view>
 #include <utility>
 
+#include "duckdb/main/attached_database.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/connection_manager.hpp"
-#include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/planner/extension_callback.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "extensions/duckdb/appender_guard.h"
@@ -25,17 +25,16 @@ class ConnectionState : public ClientContextState {
   explicit ConnectionState(ClientContext& context)
       : is_adbc_transaction_(!context.transaction.IsAutoCommit()) {}
 
-  bool is_planning() const { return is_planning_; }
-  void EndPlanning() { is_planning_ = false; }
+  bool has_started_planning() const { return has_started_planning_; }
 
   // DuckDB calls this before it plans a statement, but not before it binds a relation.
   bool CanRequestRebind() override {
-    is_planning_ = true;
+    has_started_planning_ = true;
     return false;
   }
 
   void TransactionBegin(MetaTransaction& /*transaction*/, ClientContext& /*context*/) override {
-    is_planning_ = is_adbc_transaction_ = is_reopened_ = false;
+    has_started_planning_ = is_adbc_transaction_ = is_reopened_ = false;
   }
 
   void QueryBegin(ClientContext& context) override {
@@ -83,7 +82,7 @@ class ConnectionState : public ClientContextState {
 
  private:
   // These three describe the current transaction.
-  bool is_planning_ = false;
+  bool has_started_planning_ = false;
   bool is_adbc_transaction_ = false;
   bool is_reopened_ = false;                       // And it has run no statement.
   shared_ptr<AttachedDatabase> rolled_back_pool_;  // By the running statement.
@@ -92,6 +91,17 @@ class ConnectionState : public ClientContextState {
 
 ConnectionState& GetConnectionState(ClientContext& context) {
   return *context.registered_state->GetOrCreate<ConnectionState>(kConnectionStateKey, context);
+}
+
+// Returns true from the end of a statement's planning until its result has been read to the end.
+// No callback reports that end without the optimizer, and this accessor throws outside that period.
+bool HasExecutor(ClientContext& context) {
+  try {
+    context.GetExecutor();
+    return true;
+  } catch (const InternalException&) {
+    return false;
+  }
 }
 
 class ConnectionCallback : public ExtensionCallback {
@@ -103,18 +113,15 @@ class ConnectionCallback : public ExtensionCallback {
 
 void RegisterConnectionStates(DatabaseInstance& instance) {
   instance.config.extension_callbacks.push_back(make_uniq<ConnectionCallback>());
-  // The transaction of a statement stays open until its result has been read to the end.
-  instance.config.optimizer_extensions.emplace_back().optimize_function =
-      [](OptimizerExtensionInput& input, unique_ptr<LogicalOperator>&) {
-        GetConnectionState(input.context).EndPlanning();
-      };
   for (const auto& context : ConnectionManager::Get(instance).GetConnectionList()) {
     GetConnectionState(*context);
   }
 }
 
 void CheckRelationWrite(ClientContext& context) {
-  if (context.transaction.IsAutoCommit() && !GetConnectionState(context).is_planning()) {
+  // Beside an unread result, a relation is bound in the transaction of that result's statement.
+  if (context.transaction.IsAutoCommit() &&
+      (!GetConnectionState(context).has_started_planning() || HasExecutor(context))) {
     ThrowUnsupported("the update or delete of a relation outside BEGIN and COMMIT");
   }
 }

@@ -186,12 +186,12 @@ def use_relations(attach_sql):
     return [rows, default]
 
 
-def update_relation(attach_sql):
+def update_relation(attach_sql, setting_sql):
     """Returns the errors in autocommit mode. The other updates use a later connection too."""
     from duckdb_connection import duckdb  # noqa: PLC0415
 
     connection, error_type = connect_python(attach_sql)
-    connection.execute("INSERT INTO t VALUES (1)")
+    connection.execute(f"{setting_sql}; INSERT INTO t VALUES (1)")
     increment = {"id": duckdb.ColumnExpression("id") + 10}
     errors = []
     for fetch_rows in (connection.fetchall, connection.fetchone):
@@ -205,6 +205,8 @@ def update_relation(attach_sql):
     connection.commit()
     connection.cursor().executemany("UPDATE db.t SET id = id + ?", [[100], [100]])
     connection.cursor().execute("DELETE FROM db.t WHERE ? = ?", [1, 2])
+    connection.execute("FROM t").fetchone()
+    connection.execute("PREPARE increment AS UPDATE t SET id = id + 1000; EXECUTE increment")
     connection.close()
     return errors
 

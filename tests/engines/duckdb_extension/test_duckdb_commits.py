@@ -100,10 +100,14 @@ def test_transaction_is_repeated_without_a_rollback(attach, process, begin_sql):
     assert other.run_sql("FROM t ORDER BY id") == [[12], [13]]
 
 
-def test_update_of_a_relation_needs_a_transaction(store, process):
-    errors = run_scenario(store, "update_relation")
+@pytest.mark.parametrize(
+    "sql",
+    ["PRAGMA enable_optimizer", "PRAGMA disable_optimizer", "SET disabled_optimizers='extension'"],
+)
+def test_update_of_a_relation_needs_a_transaction(store, process, sql):
+    errors = run_scenario(store, "update_relation", sql)
     assert ["outside BEGIN and COMMIT" in error for error in errors] == [True, True]
-    assert process.run_sql("FROM t") == [[211]]
+    assert process.run_sql("FROM t") == [[1211]]
 
 
 def test_appender_commits_nothing_after_its_transaction(store, process):
