@@ -288,7 +288,7 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 Of the tests that failed with some seeds, `key_write_limit`, `target_guarded_inserts`, `starved_machine` and `throttled_bucket_settled` pass seeds 2 to 8 on 6b1a7d9c.
 The slow store path is [traced](bugs/slow_witness_ends_degradation.md).
 
-The differential test of DuckDB fails in about 1 of 200 new seeds, because DuckDB's own table changes the sign of a zero. Its generator no longer draws the nested defaults that a pool refuses.
+The differential test of DuckDB failed in about 1 of 200 new seeds, because DuckDB's own table [changes the sign of a zero](bugs/duckdb_differential_test_differs_in_sign_of_zero.md) in a checkpoint, which the reference now avoids. Its generator no longer draws the nested defaults that a pool refuses.
 
 ## Changed with the later fixes of 0.6.0
 
