@@ -210,6 +210,7 @@ The check runs the named test for these, and reports them apart from the simulat
 | They need a machine that is paused between two requests for one slot while that slot is collected or its bucket is emptied, or a create or a commit that is delayed across such an event. | `head_read_precedes_write`, `head_read_precedes_slot_reads`, `identity_check_precedes_request`, `placeholder_counts_as_identity`, `seal_walks_before_fence`, `writer_ignores_fence_object` |
 | They need one kind of damage of one object in one state, and the damage scenario draws all three. | `seal_proves_no_segment`, `outdated_binding_is_loaded`, `round_ignores_registrations`, `marker_term_ignored`, `repair_overwrites_changed_binding`, `truncation_loses_stored_spans`, `damaged_copy_not_restored` |
 | They need an interrupted or a wrong fsck, which is rare in a seed. A simulated pool has no excess reference. | `traced_log_not_recorded`, `trace_ignores_unresolved_split`, `concurrent_corrections` |
+| It needs a decided transfer whose intent outlasts all five tries of a trace. | `trace_ignores_decided_transfer` |
 | They need an erasure that is killed, misses a leader, or scans more ranges than it can keep. | `erasure_ends_later_views`, `erasure_ends_inherited_view`, `erasure_trusts_any_checksum` |
 | They need concurrent restores into one target, or a rare order of the calls for views and properties. | `restore_ignores_its_guard`, `undo_ignores_its_guards`, `restore_checks_its_target_once`, `undo_ignores_restore_history`, `restore_ignores_new_properties`, `view_at_invalid_cut`, `revision_gets_later_properties`, `expiry_uses_stale_entry` |
 | It needs a slow clock at a commit and a takeover before that part's timer ends, which few seeds combine. | `ttl_counts_from_commit_time` |
@@ -259,4 +260,4 @@ All 363 mutants of 6b1a7d9c ran in one call, with at most 1,500 seeds each, afte
 | `restore_checks_its_target_once` | A newer check refused the same restore. The test now requires the error of S102. |
 | `restore_ignores_its_guard` | Its test passed without the guard. A new one tests the record directly. |
 | `copy_does_not_raise_index` | It now names a unit test. The simulator did not catch it in 1,500 seeds of `--engine`. |
-| `trace_ignores_decided_transfer` | It survived 1,500 seeds of `--transfers`, although seed 260 caught it at 0.5.0. |
+| `trace_ignores_decided_transfer` | It survived 1,500 seeds of `--transfers`, although seed 260 caught it at 0.5.0. It now names a unit test, which fails with its edit: both leaders crash between the decision and the other shard's resolution. |

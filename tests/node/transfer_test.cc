@@ -1,6 +1,7 @@
 // Renames and exchanges of namespaces (S152-S155), on virtual time.
 #include <fmt/core.h>
 
+#include "catalog/internal_parts.h"
 #include "catalog/version.h"
 #include "deed/limits.h"
 #include "fsck/fsck.h"
@@ -423,6 +424,43 @@ TEST_F(TransferTest, FsckAcceptsAStagedPartWhoseSegmentWasNeverWritten) {
       nodes_[2]->Run(CheckPool(nodes_[2]->pool(), PoolSettings().member_shard_count, {}, 30s));
   ASSERT_TRUE(report.ok()) << report.status().message();
   EXPECT_EQ(report->problem_count, 0);
+}
+
+// Both leaders crash after the decision, so only the home has applied the exchange.
+TEST_F(TransferTest, FsckAppliesTheIntentOfADecidedTransfer) {
+  cluster_.default_config().tuning.placement.min_tenure = 60min;
+  cluster_.default_config().options.collector.is_enabled = false;
+  nodes_ = {&cluster_.StartNode("n0"), &cluster_.StartNode("n1")};
+  sim::SimNode& checker = cluster_.StartNode("checker", NodeMode::kReadOnly);
+  ASSERT_THAT(Publish(*nodes_[0], "a", "resident0"), IsCommitted());
+  ASSERT_THAT(Publish(*nodes_[1], "b", "resident1"), IsCommitted());
+  FillTable("a", 1000);
+  FillTable("b", 500);
+  const auto has_part = [&](size_t node_index, std::string_view prefix) {
+    const ShardLeaderPointer shard =
+        nodes_[node_index]->core().components().own_log.Find(ShardId(node_index == 0 ? "a" : "b"));
+    return std::ranges::any_of(shard->state().parts(), [&](const auto& entry) {
+      return entry.second->name().starts_with(prefix);
+    });
+  };
+  std::ignore =
+      SpawnFuture(GetNode().tasks(), GetNode().core().Commit({{ExchangeNamespaces{"a", "b"}}}));
+  ASSERT_TRUE(cluster_.scheduler().RunUntil(
+      [&] { return has_part(0, kDecisionPrefix) || has_part(1, kDecisionPrefix); }, 10s));
+  const size_t participant_index = has_part(0, kDecisionPrefix) ? 1 : 0;
+  ASSERT_TRUE(has_part(participant_index, kIntentPrefix));
+  cluster_.CrashNode(*nodes_[participant_index]);
+  cluster_.scheduler().RunFor(100ms);
+  cluster_.CrashNode(*nodes_[1 - participant_index]);
+
+  const Result<FsckReport> report =
+      checker.Run(CheckPool(checker.pool(), PoolSettings().member_shard_count, {}, 30s));
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_EQ(report->problem_count, 0);
+  EXPECT_GE(report->part_count, 1500);  // The count omits the parts that are only staged.
+  nodes_ = {&cluster_.StartNode("successor")};
+  EXPECT_EQ(ListInfos("a").size(), 502);
+  EXPECT_EQ(ListInfos("b").size(), 1002);
 }
 
 TEST_F(TransferTest, ADropIsUndoneAfterTheRenameOfItsTable) {
