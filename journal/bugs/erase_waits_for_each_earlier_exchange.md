@@ -11,7 +11,7 @@
 **Failed attempt.** A leader first ended all inherited views that stood for no opened one, without waiting for the earlier links. The seeds 516 and 1951 then found a view that contained a part without a reference:
 an inherited view in a former shard, whose own leader had not ended it yet. No reader was shown to use it, but the rule is back to ending a chain from its start.
 
-**What remains.** Where a chain passes to another leader, that link can still take 2 s.
+**What remains.** Where a chain passes to another leader, that link can still take 2 s. The script `erase_waits_for_transfers_between_leaders` shows that.
 
 **Cost.** While a view is open at the start of a chain of renames, each leader in the chain asks all earlier shards. Exchanges need fewer inquiries than before.
 

@@ -24,6 +24,6 @@ A trace of the proxy showed why. The slots were full after 1.2 s, mostly with re
 **Second fix.** While requests of the log wait for a connection, the client also fails a GET that has had no response for 500 ms on a suspect connection. It evicts one connection every 50 ms, and one more after each timely response.
 If the store is only slow, it takes the newest such read, which has waited least. Two publishes in a row then took 1.2 to 2.1 s after ten outages of 2 s, and 1 of the 10 first ones missed its timeout of 2 s. Before, all 5 of 5 did.
 
-**Limit.** The budget for overdue copies can still send nothing for up to 2 s after a large segment's copy, which is the probable cause of the slower cases. It protects full links, so it was not changed. The backlog then needs about a second.
+**Limit.** The budget for overdue copies can still send nothing for up to 2 s after a large segment's copy, which is the probable cause of the slower cases. It protects full links, so it was not changed. The backlog then needs about a second. The script `busy_log_stalls_after_long_outage` shows the remaining delay.
 
 **Tests.** `HttpClientTest.WaitingCallEvictsAnOverdueGetButNoWrite`, and the load scenarios `store_outage_of_busy_log` and `short_store_outage_of_busy_log`. With `--short`, the script has outages of 1 s: 4 of 5 publishes timed out on 0.5.0, and none now.

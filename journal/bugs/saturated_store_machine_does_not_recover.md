@@ -9,4 +9,5 @@ A slow machine sends no 503, so no rate limit starts.
 
 **Not tried.** Readers could ask the successor instead of the store, and a limit could follow the latency of each key range.
 
-**Test.** There is none. `stalled_store_machine_collapses_fleet` covers a machine that stalls and returns, not one that stays slow.
+**Test.** The script shows a smaller case: 16 nodes behind a proxy that queues the requests for logs. After a slowdown of 15 s, their own requests keep it saturated for about 75 s, although it has a quarter more capacity than they
+usually need. Eight nodes recover after 35 s. The script does not show that its cause is the same. `stalled_store_machine_collapses_fleet` covers a machine that stalls and returns, not one that stays slow.

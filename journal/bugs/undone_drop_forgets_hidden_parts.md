@@ -10,6 +10,6 @@
 
 **Cost.** A repair can copy a part of a dropped partition into `.deed-lost`, also after a permanent drop if the table was split, joined, renamed or restored into. It lists each copy.
 
-**Limit.** An undo into another table leaves no trace in the shard. The hidden parts are then kept and reported only for the undo period.
+**Limit.** An undo into another table leaves no trace in the shard. The hidden parts are then kept and reported only for the undo period. `KnownBugAnUndoIntoAnotherTableKeepsHiddenPartsOnlyForTheUndoPeriod` shows that.
 
 **Tests.** The script and `PendingDropTest.ADropThatIsUndoneKeepsTheHiddenParts`. The drop in `FsckNamesTheHiddenPartsThatNoLaterChangeHasReplaced` is now permanent.

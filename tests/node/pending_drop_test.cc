@@ -1,4 +1,6 @@
 // Deferred drops beside splits, joins and transfers (S37, S116, S152), on virtual time.
+#include <gtest/gtest-spi.h>
+
 #include "catalog/internal_parts.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
@@ -487,6 +489,25 @@ TEST_F(PendingDropTest, ADropThatIsUndoneKeepsTheHiddenParts) {
   RunFor(15min);
   ASSERT_THAT(node_->Run(node_->core().ListViews("table", kNoDeadline))->drops, IsEmpty());
   ExpectRepairOfHiddenParts();
+}
+
+// Expected to fail: that undo leaves no trace in the shard. See
+// journal/bugs/undone_drop_forgets_hidden_parts.md.
+TEST_F(PendingDropTest, KnownBugAnUndoIntoAnotherTableKeepsHiddenPartsOnlyForTheUndoPeriod) {
+  cluster_.CloseNode(*node_);
+  cluster_.default_config().options.collector.undo_period = 8min;
+  node_ = &cluster_.StartNode("node");
+  InsertParts("table", "q", 100);
+  HideParts(InsertParts("table", "p", 2), /*flushes_shadows=*/true);
+  const Drop drop{"table"};
+  const Outcome outcome = Commit(*node_, {{drop}});
+  RunFor(6min);
+  ASSERT_TRUE(UndoDrop(drop, outcome, "other").ok());
+  ASSERT_THAT(ListNames(*node_, "other"), SizeIs(100));
+  ASSERT_THAT(FindHiddenNames(), SizeIs(2));
+  RunFor(15min);
+  const size_t hidden_part_count = FindHiddenNames().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hidden_part_count, 2), "hidden_part_count");
 }
 
 TEST_F(PendingDropTest, AJoinIgnoresTheMisplacedShadowsOfTheRoot) {

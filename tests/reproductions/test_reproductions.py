@@ -5,7 +5,9 @@ fails. With --control, it leaves the trigger out. Codes such as VIEW4 are from j
 """
 
 import contextlib
+import itertools
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -80,6 +82,26 @@ def test_each_open_bug_has_a_script_and_a_known_issue():
     known_issues = (REPOSITORY / "README.md").read_text().partition("## Known issues")[2]
     assert [title for title in KNOWN_BUGS["open"] if f"**{title}" not in known_issues] == []
     assert sorted({*OPEN_BUGS, *KNOWN_BUGS["needs_idle_machine"]} - {*SCRIPT_NAMES}) == []
+
+
+@pytest.mark.in_ci
+def test_each_open_test_exists_and_is_expected_to_fail():
+    for test_id in itertools.chain(*KNOWN_BUGS["open_tests"].values()):
+        path, test_name = test_id.split("::")
+        if path.endswith(".py"):  # No empty line separates a function from its decorators.
+            pattern = rf"@pytest\.mark\.xfail\((.*\n)+?def {test_name}\("
+        else:
+            pattern = rf", {test_name}\) {{\n(.+\n)*? +EXPECT_NONFATAL_FAILURE"
+        blocks = (REPOSITORY / path).read_text().split("\n\n")
+        assert any(re.search(pattern, block) for block in blocks), test_id
+
+
+@pytest.mark.in_ci
+def test_each_open_load_target_is_marked_as_missed():
+    scenarios = tomllib.loads((REPOSITORY / "sim/load/scenarios.toml").read_text())
+    for target_id in itertools.chain(*KNOWN_BUGS["open_load_targets"].values()):
+        scenario_name, target = target_id.split("::")
+        assert scenarios[scenario_name][target] == "missed", target_id
 
 
 @pytest.mark.in_ci
