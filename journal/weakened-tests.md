@@ -281,11 +281,14 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | Continuations and mixed generations of format 3 | Not restored in the simulator, since no code writes them. Sample pools test them. |
 | The snapshot of 600,000 parts | Restored as `snapshot_of_large_table_times_out`. |
 | Scenarios with `--split-load 1500` | Kept. They have their original options and limits, and further scenarios have the default. `default_split_killed_during_split` still misses its 5 s. |
-| `shutdown_s` of `idle_namespaces`, `recovery_s` of `limited_links_paused_shard_leader` | Not restored. They hold only in most seeds. `target_many_writers` still runs 11 s instead of 16. |
+| `shutdown_s` of `idle_namespaces` | Restored. Seeds 1 to 15 take 1.44 to 1.91 s on 49941c5c, and the limit is 2 s. |
+| `recovery_s` of `limited_links_paused_shard_leader` | Not restored. Of seeds 1 to 15, seed 6 does not recover within the run. The others take at most 2 s. |
+| `target_many_writers` | Restored. It runs 16 s again. |
 | `./run mutants` | See [the run on 0.6.0](mutation-check.md#the-run-on-060). |
 | CI omits the fixed reproductions and the upgrade tests | Still so, and the expected failures are not strict. On 6b1a7d9c, 542 of those scripts passed in 23 minutes. One lacked Ceph, one the Java SDK, and one the path of 0.4.0, which is repaired. |
 
 Of the tests that failed with some seeds, `key_write_limit`, `target_guarded_inserts`, `starved_machine` and `throttled_bucket_settled` pass seeds 2 to 8 on 6b1a7d9c.
+That holds only for that commit: on 49941c5c, seeds 4 and 5 of `key_write_limit` take 3.7 and 3.9 s, and miss its limit of 3 s.
 The slow store path is [traced](bugs/slow_witness_ends_degradation.md).
 
 The differential test of DuckDB failed in about 1 of 200 new seeds, because DuckDB's own table [changes the sign of a zero](bugs/duckdb_differential_test_differs_in_sign_of_zero.md) in a checkpoint, which the reference now avoids. Its generator no longer draws the nested defaults that a pool refuses.
@@ -299,7 +302,7 @@ Four model-run testers who wrote none of these changes have checked them. They f
 | The p99 marks of three zonal scenarios, `brownout` and `throttled_bucket_settled` are `missed` | Weaker. They are costs of [the zonal default](../docs/zonal-logs.md) and of [the fence object](bugs/unsafe_store_reopens_sealed_log.md). Looser limits are enforced. |
 | `settled_read_limit_ratio` of `throttled_bucket_settled`: 1.1 is `missed`, and 1.15 is enforced | Weaker. It measures request cost, and not pure speed. |
 | `BusyLogsMergeAndReadersLearnTheRoutesByGossip` waits 26 s instead of 20 | Looser, but justified: 60 seeds merge after 8 to 25 s. |
-| `known_k47_busy_log_stalls_after_short_outage` is no longer an expected failure | It passes, since it has always tolerated 2 timeouts in 5 outages. The remaining stall is a known issue without an expected failure. |
+| `known_k47_busy_log_stalls_after_short_outage` is no longer an expected failure | It passes, since it has always tolerated 2 timeouts in 5 outages. `busy_log_stalls_after_long_outage` is the expected failure of the remaining stall. |
 | A drop no longer has to release former runs in the tests of hidden parts | Follows [the fix](bugs/undone_drop_forgets_hidden_parts.md). |
 | The history checker's `--zonal` and some scenarios of the simulator | They now cover only the default, `zonal-fallback`. |
 | The mutant `copy_does_not_raise_index` names a unit test | Weaker for the simulator. |
