@@ -16,8 +16,8 @@ constexpr Duration kWitnessReplyTimeout = 3s;
 // for a successor sends one shortly before the query.
 constexpr Duration kMinLiveWitnessWait = 300ms;
 constexpr Duration kWitnessRetryInterval = 25ms;
-// Keeps the calls after a restart of all servers linear in their number. Gossip has had the time of
-// that restart to spread the position.
+// Keeps the calls linear in the number of servers, both for their reads and after a restart of all
+// of them, when none has a position.
 constexpr size_t kMaxWitnessSampleSize = 16;
 
 Task<Status> WaitForWitnesses(LogId log, Future<Status> result, TimePoint deadline) {
@@ -36,14 +36,21 @@ bool WitnessQuery::IsWitness(LogId log) const {
 }
 
 Task<Status> WitnessQuery::CollectPositions(LogId log, TimePoint deadline) {
-  return WaitForWitnesses(log, queries_.Join(log, [&] { return AskRegisteredServers(log); }),
-                          deadline);
+  return WaitForWitnesses(
+      log, queries_.Join(log, [&] { return AskRegisteredServers(log, Purpose::kSeal); }), deadline);
+}
+
+Task<Status> WitnessQuery::SamplePositions(LogId log, TimePoint deadline) {
+  return WaitForWitnesses(
+      log, read_queries_.Join(log, [&] { return AskRegisteredServers(log, Purpose::kRead); }),
+      deadline);
 }
 
 std::function<Task<Status>(TimePoint)> WitnessQuery::StartQuery(
     LogId log, std::vector<std::string> addresses) {
   return std::bind_front(&WitnessQuery::FinishQuery, this, log, started_queries_.Join(log, [&] {
-    return AskServers(log, std::move(addresses), runtime_.GetTime() + kMinLiveWitnessWait);
+    return AskServers(log, Purpose::kSeal, std::move(addresses),
+                      runtime_.GetTime() + kMinLiveWitnessWait);
   }));
 }
 
@@ -52,7 +59,7 @@ Task<Status> WitnessQuery::FinishQuery(LogId log, Future<Status> answers, TimePo
   co_return IsWitness(log) ? Status() : co_await CollectPositions(log, deadline);
 }
 
-Task<Status> WitnessQuery::AskRegisteredServers(LogId log) {
+Task<Status> WitnessQuery::AskRegisteredServers(LogId log, Purpose purpose) {
   runtime_.Count<"peer.witness_queries">();
   const Result<std::vector<pb::Member>> members =
       co_await ReadMembers(pool_, member_shard_count_, runtime_.GetTime() + kMemberReadTimeout);
@@ -66,14 +73,22 @@ Task<Status> WitnessQuery::AskRegisteredServers(LogId log) {
     }
   }
   addresses.erase(identity_.peer_address);
-  co_return co_await AskServers(log, {addresses.begin(), addresses.end()},
+  co_return co_await AskServers(log, purpose, {addresses.begin(), addresses.end()},
                                 /*retry_deadline=*/TimePoint::min());
 }
 
-Task<Status> WitnessQuery::AskServers(LogId log, std::vector<std::string> addresses,
+Task<Status> WitnessQuery::AskServers(LogId log, Purpose purpose,
+                                      std::vector<std::string> addresses,
                                       TimePoint retry_deadline) {
-  while (identity_.mode == NodeMode::kServer && addresses.size() > kMaxWitnessSampleSize) {
+  // Only the caller of the writer's last commit may have the final position.
+  const auto needs_all_servers = [&] {
+    return identity_.mode != NodeMode::kServer ||
+           (purpose == Purpose::kSeal && pool_.guard->GetAcknowledgedPosition(log) > 0);
+  };
+  std::vector<std::string> unsampled_addresses;
+  while (addresses.size() > kMaxWitnessSampleSize && !needs_all_servers()) {
     std::swap(addresses[runtime_.GenerateBelow(addresses.size())], addresses.back());
+    unsampled_addresses.push_back(std::move(addresses.back()));
     addresses.pop_back();
   }
   TaskScope calls(runtime_);
@@ -81,6 +96,9 @@ Task<Status> WitnessQuery::AskServers(LogId log, std::vector<std::string> addres
     calls.Spawn(AskServer(log, std::move(address), retry_deadline));
   }
   co_await calls.Join();
+  if (!unsampled_addresses.empty() && needs_all_servers()) {
+    co_return co_await AskServers(log, purpose, std::move(unsampled_addresses), retry_deadline);
+  }
   co_return Status();
 }
 

@@ -23,17 +23,23 @@ class WitnessQuery {
   bool IsWitness(LogId log) const;
 
   // Waits until the PoolGuard has the positions of the registered servers that answer. A server
-  // asks only a random sample of them.
+  // stops after a random sample of them if neither it nor any of those has heard of `log`.
   Task<Status> CollectPositions(LogId log, TimePoint deadline);
 
-  // Starts to ask the nodes at `addresses` in the same way. The result waits for their answers, and
-  // then calls CollectPositions unless IsWitness. It must not outlive this object.
+  // The same for a read, which all servers may send at once. A server asks only the sample.
+  Task<Status> SamplePositions(LogId log, TimePoint deadline);
+
+  // Starts to ask the nodes at `addresses` like CollectPositions. The result waits for their
+  // answers, and then calls CollectPositions unless IsWitness. It must not outlive this object.
   std::function<Task<Status>(TimePoint)> StartQuery(LogId log, std::vector<std::string> addresses);
 
  private:
+  enum class Purpose : uint8_t { kSeal, kRead };
+
   Task<Status> FinishQuery(LogId log, Future<Status> answers, TimePoint deadline);
-  Task<Status> AskServers(LogId log, std::vector<std::string> addresses, TimePoint retry_deadline);
-  Task<Status> AskRegisteredServers(LogId log);
+  Task<Status> AskServers(LogId log, Purpose purpose, std::vector<std::string> addresses,
+                          TimePoint retry_deadline);
+  Task<Status> AskRegisteredServers(LogId log, Purpose purpose);
   Task<> AskServer(LogId log, std::string address, TimePoint retry_deadline);
 
   PoolAccess& pool_;
@@ -42,6 +48,7 @@ class WitnessQuery {
   const uint32_t member_shard_count_;
   PeerClient& peers_;
   SingleFlight<LogId> queries_{runtime_};
+  SingleFlight<LogId> read_queries_{runtime_};
   SingleFlight<LogId> started_queries_{runtime_};
 };
 

@@ -100,6 +100,43 @@ TEST_P(SlowWitnessTest, SuccessorWaitsForItsAnswerBeforeItSeals) {
   ExpectRepairListsTheLoss();
 }
 
+// Only one of 64 servers has heard of the lost segment. The parameter is its index.
+class SoleWitnessTest : public LostEndTest, public ::testing::WithParamInterface<size_t> {
+ protected:
+  SoleWitnessTest() {
+    for (size_t index = 0; index < servers_.size(); ++index) {
+      servers_[index] = &cluster.StartNode(fmt::format("server-{}", index));
+    }
+    EXPECT_THAT(Publish(*servers_.back(), "table", "earlier"), IsCommitted());
+    RunFor(20s);
+    const std::vector<std::string> keys = ListSegments(log_);
+    EXPECT_THAT(Publish(*servers_[GetParam()], "table", "lost"), IsCommitted());
+    cluster.CrashNode(writer_);
+    std::vector<std::string> lost_keys = ListSegments(log_);
+    std::erase_if(lost_keys, [&](const std::string& key) { return key <= keys.back(); });
+    DeleteObjects(lost_keys);
+  }
+
+  static OutcomeKind PublishSecondOwner(sim::SimNode& node) {
+    return Commit(
+               node,
+               {{Put{.namespace_name = "table", .name = "lost", .upload = {}, .is_empty = true}}})
+        .kind;
+  }
+
+  std::vector<sim::SimNode*> servers_{64};
+};
+
+INSTANTIATE_TEST_SUITE_P(LostEnd, SoleWitnessTest, ::testing::Values(0, 20, 40));
+
+TEST_P(SoleWitnessTest, SuccessorAsksAllServersBeforeItSeals) {
+  EXPECT_EQ(PublishSecondOwner(*servers_.back()), OutcomeKind::kUnresolved);
+}
+
+TEST_P(SoleWitnessTest, RestartedWriterAsksAllServersBeforeItSeals) {
+  EXPECT_EQ(PublishSecondOwner(cluster.StartNode("writer")), OutcomeKind::kUnresolved);
+}
+
 TEST_F(LostEndTest, CommandAsksTheWitnessesBeforeItReadsTheStore) {
   PublishThroughWitnessAndLoseIt();
   EXPECT_EQ(ResolveLostPart(cluster.StartNode("command", NodeMode::kTransient)),

@@ -280,7 +280,7 @@ Task<Result<pb::Reply>> NamespaceReader::QueryWithoutRoute(PeerRequest& request,
   // S134: only a sealed log has had a sealer that asked the witnesses. The load reports any error.
   if (is_first_read && !directory_.witnesses().IsWitness(log) &&
       (co_await tail->PollView(deadline)).ok() && !tail->view()->is_sealed) {
-    DEED_CO_RETURN_IF_ERROR(co_await directory_.witnesses().CollectPositions(log, deadline));
+    DEED_CO_RETURN_IF_ERROR(co_await directory_.witnesses().SamplePositions(log, deadline));
   }
   co_return co_await QueryStore(request.message, deadline);
 }
