@@ -20,7 +20,8 @@ The search also ignored the former runs, which still had the parts in the script
 
 **Cost.** One scan of each table that 0.5.0 has joined, for each leader, until its runs are compacted. A table with hidden parts stays loaded, and erasures wait for the repair.
 
-**What has no fix.** If release 0.5.0 itself has compacted the runs and has let its former runs expire, no object has the name or the manifest of a hidden part at the upgrade. Only a backup restores it. The script `older_compaction_loses_hidden_parts` shows that.
+**What has no fix.** If release 0.5.0 itself has compacted the runs and has let its former runs expire, no object has the name or the manifest of a hidden part at the upgrade. Only a backup restores it.
+If that release has rebuilt the index, its collector has deleted the objects that only hidden parts referenced. The repair then lists the name of such a part, but no object has its bytes. The script `older_compaction_loses_hidden_parts` shows that.
 
 **Tests.** The script, and in `PendingDropTest`: `NoCompactionForgetsAHiddenPart`, `ASplitKeepsTheFormerRunsOfHiddenParts`, `ARenameKeepsTheFormerRunsOfHiddenParts`, `NoRebuildOfTheIndexFreesAHiddenPart`,
 `TheRunsOfAnEarlierJoinAreReleasedOnceTheyHideNoPart` and `TheFormerRunsOfAnEarlierJoinExpireIfTheyHideNoPart`.

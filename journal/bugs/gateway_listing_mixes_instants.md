@@ -17,6 +17,9 @@ The same holds for `start-after` in version 2 and `start_after` in the HTTP API.
 **Fix for version 2.** Each shard's timeline has the time of its last transaction whose principal is no gateway key. An expired token continues only if that transaction [precedes its instant](gateway_listing_fails_after_earlier_native_change.md) in all shards, and otherwise gets 400.
 So the pages can differ only by the calls of S3 clients, which S3 does not isolate from a listing either. It costs one query of each shard for an expired token.
 
+**No fix exists for an expired token.** A client may send its token at any later time, and no request ends a listing. To serve that instant, the pool would have to keep every replaced version for good, so that no erasure could end.
+Once the versions are gone, a node can only fail the page, or continue at a later instant.
+
 **Rejected without a build.** An error for every expired token: S3 clients do not restart a listing, so `aws s3 sync` would fail whenever it changes its target for longer than `gc-retention`. A view for each truncated listing: no request ends a listing, so
 each check for a prefix would leave a view that stops erasures.
 

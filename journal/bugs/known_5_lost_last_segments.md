@@ -65,7 +65,7 @@ Every sealer now waits for the witnesses (S134). A successor that had heard from
 detection of the failure, and so usually ends before the fence. `SlowWitnessTest` covers it.
 That test passed only while the slow witness was not the first choice for a successor. The search for one pings it, and after 150 ms without an answer, the query failed at once. A live witness now always gets 300 ms.
 
-That does not end the loss, by the argument above: it helps only if a witness is alive, has heard the position, and is among the 16 that a server asks. `LogTest.KnownBugLostLastSegmentIsTakenForTheEnd` and the script
+That does not end the loss, by the argument above: it helps only if a witness is alive, has heard the position, and [is asked](sealer_omits_sole_witness.md). `LogTest.KnownBugLostLastSegmentIsTakenForTheEnd` and the script
 `lost_last_segments_go_unreported` have no witness. A second object for each segment helps only if the loss spares it, and was not built.
 
 The script shows a case without any fix. Its only node is killed, so no memory remains, and the store loses every object that was written from the lost commits on. Any further object of those commits would be among them.

@@ -22,6 +22,11 @@ search for idle shards. That costs one PUT for each such namespace and leader.
 **What remains.** Until then, the namespace is listed, and so are those [beyond the limits of a page](listing_reads_every_unwritten_namespace.md) (`listing_has_unwritten_namespaces_beyond_limit`). A marker cannot replace the position read, because
 a delayed PUT may store it after the first commit. A view of an absent namespace creates it, as before.
 
+**Failed attempt.** A page read the position of every marked namespace, 512 at a time, and failed instead of listing one without an answer. That script then passed. But beside the 12,000 namespaces of `listing_reads_every_unwritten_namespace`,
+three listings in a row got 503 after 30 s each. Backups and DuckDB need that listing, so any writer could have stopped them with refused operations. An extra name has no parts, and hides none.
+
+Without the position read, a listing would need a second marker that precedes the first commit on every write path. That was not built, and would not cover the namespaces of existing pools.
+
 **Tests.** `NamespaceListingTest.OmitsTheNamespacesThatHaveOnlyReceipts`, `ALeaderMarksAnUnwrittenNamespaceThatLacksItsMarker` and `ACommitLeavesNoMarkerInTheNamespacesThatItCreates`.
 
 **A changed check.** A fault run on SeaweedFS failed because such a marker, of a refused snapshot's target, remained in the emptied pool. It is as permanent as its binding, so the fault runs now accept it beside an existing binding, like the marker under `created/`.

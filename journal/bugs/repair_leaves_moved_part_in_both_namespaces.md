@@ -20,6 +20,7 @@ The repair removes exactly those versions from the salvaged shard (`RepeatLostRe
 
 **What stays open.** `repair_divides_bindings_in_two_namespaces` is expected to fail. Its lost share has bound a part too, whose manifest and small files were only in the lost records, so nothing can complete it.
 An undo would remove an intact, acknowledged part of a healthy table. So either the transaction is divided, or such a part is lost. The repair keeps the part, and lists both namespaces.
+In general, not even that choice exists. The healthy table may have merged the part with those of other acknowledged transactions. A repair cannot separate their rows, which are opaque to it, so an undo would remove those transactions too.
 A lost drop is not repeated, and neither is a removal whose other intents are collected or were written by an earlier release.
 
 **Tests.** The script, and in `LostShareTest`: `RenameSurvivesTheLossOfAllRecordsOfItsSource`, `RemovalsInTwoNamespacesSurviveTheLossOfEitherShare`, `ALostRemovalLeavesALaterVersionOfItsName` and

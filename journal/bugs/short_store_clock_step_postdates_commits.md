@@ -24,7 +24,10 @@ So each choice is wrong in one of the two cases. The earlier fix stays, because 
 | Serve no `Last-Modified` after the gateway's own clock | Rejected. A gateway with a slow clock would give each recent object a new date every second. |
 | Ignore a condition whose date is in the future | Rejected. The wrong 304 would return once that date has passed. |
 | Wait longer than 2 s | Rejected. It only moves the error to the paused machine. |
-| The clocks of peers decide | Not tried. It would not help a single node. |
+| The clocks of peers decide | Not tried. It would not help a single node, nor nodes whose common host is paused. |
+
+**No fix exists.** In one run, the store's clock steps 10 minutes ahead. In the other, the machines of all nodes are paused for 10 minutes with their clocks. Until the store's clock is corrected, which may take any time, every node gets the same replies and clock readings in both.
+In the second run, a commit must get the store's time (S83), so it gets that time in the first too. After the correction, its successor must again be within 2 s of the store's clock, and so is earlier. To rewrite the first time would change an answer that clients already have.
 
 **Tests.** `TtlTest.TimesAfterAnErrorOfTheStoreClockSelectTheirStates`. The script and `TimelineMoveTest.KeepsPostdatedTimesAfterTheirPositionsAndBesideSmallerErrors` cover the conditions.
 `store_clock_step_postdates_last_modified` shows the future commit time, and is an expected failure.

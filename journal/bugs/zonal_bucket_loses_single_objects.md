@@ -13,7 +13,8 @@ the repair already copied the third bucket. After two lost buckets, it still lis
 
 **Cost.** [The manual](../../docs/performance.md#simulated-latency) has the figures: about 60% more for requests, and while one bucket is down, a publish is slower than with standard logs. Three load scenarios now miss their latency targets.
 
-**Limits.** `zonal-fallback = false` keeps the earlier quorum and its losses. With the default, a segment is still lost if its writer dies before the standard copy is stored, and two buckets that keep serving both lose that object.
+**Limits.** `zonal-fallback = false` keeps the earlier quorum and its losses. Its only effect is to acknowledge two copies, and no reader can recover a segment once both are lost. A writer that waits for a third copy is the default, so the only fix is to remove the setting.
+With the default, a segment is still lost if its writer dies before the standard copy is stored, and two buckets that keep serving both lose that object.
 That is the case of [lost last segments](known_5_lost_last_segments.md), and a witness reports it.
 
 **Tests.** The script, and `DefaultLogSurvivesABucketThatLosesItsSegmentsAndKeepsServing` and `DefaultLogLosesNoCommit` in `tests/node/zonal_test.cc`. The simulator's `LoseZonalQuorum` permits no loss with the default.
