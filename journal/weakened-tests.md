@@ -272,7 +272,7 @@ Only `one_table_burst` split its table, so the ratios between shards did not app
 | `deed bench` bounds and deletes its uploads | Restored. The workload of the fault runs turns off both. |
 | `ASlowNetworkEndsTheLeasesWithoutAFence` | Deleted with [the claim lease](bugs/known_k13_restored_witness_misses_reused_id.md). |
 | `recovery_s` of bursts and outages | Replaced by two enforced ratios, after [a review](test-review-fleet-and-features.md#repairs). The old targets were never enforced. After an outage the limit is 2.5, which seeds 2 and 3 missed at 0.5.0. |
-| Retries of the multipart calls of 0.2 | Not restored. They get 400, and the changelog has the upgrade step. |
+| Retries of the multipart calls of 0.2 | One script, `multipart_retry_fails_after_upgrade`, is restored as an expected failure. They get 400, which is a known issue. |
 | The history checker spares a log's last 20 segments | Not restored, while lost last segments are a known issue. |
 | The history checker's expired feeds and unnamed parts | Kept. They apply only to transfers, for which the manual permits them. A missing `sequence` passes only beside 0.4.0. |
 | `view_lacks_part` skips restores | Kept. A time selects one of several states, so that planted fault need not be one. |

@@ -16,4 +16,4 @@ the retry executes once with the old mutations, whose parts this release still r
 **Test.** `test_retries_of_multipart_calls_get_their_first_answers` in tests/upgrade.
 
 **Since 0.5.0.** Format 4 fences the older gateways, so the code for their retries was deleted, with its tests and its script.
-The fence does not cover a first try that committed before the upgrade, so a direct upgrade from 0.2 has the bug again. The changelog has the upgrade step.
+The fence does not cover a first try that committed before the upgrade, so a direct upgrade from 0.2 has the bug again. The changelog has the upgrade step, and the script is back as an expected failure.

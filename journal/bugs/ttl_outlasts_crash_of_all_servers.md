@@ -12,6 +12,6 @@ A ping that times out clears an earlier refusal. Without that, a read sealed the
 **Rejected.** Sealing each registered log whose writer refuses connections would add takeovers to pools that have no TTL.
 
 **Cost.** A read can start the seal of an exited process's log, which is an exception to the rule that reads seal no log. A firewall that rejects connections looks like an exit, but a running leader then answers the release request, and keeps its log.
-A host that has failed refuses nothing, so its TTLs still end with a write or the collector's round. The script `silent_leader_delays_ttl` shows that.
+A host that has failed refuses nothing, so its TTLs still end with a write or the collector's round. The script `silent_leader_delays_ttl` shows that. With `--idle`, the part outlasted its TTL by 210 s.
 
 **Tests.** `ExitedLeaderTest`, and `TtlTest.AReadGivesALeaderToATableWithAnOverduePart`, which is restored unchanged.
