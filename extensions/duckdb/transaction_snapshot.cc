@@ -18,6 +18,8 @@ namespace {
 constexpr size_t kMaxObservedTableCount = 64;
 // The reads of the pivots in one attempt that has no barrier.
 constexpr int kMaxPivotReadCount = 20;
+// Each deletion or rename of a namespace binds its name here, in the same transaction (S144).
+constexpr char kDeletionMarkerNamespace[] = ".deed-deleted";
 
 // The tables that a connection's last transaction could not read at one instant. Its repetition
 // observes them together, and so does not fail for the same reason. So do the next transactions,
@@ -100,6 +102,37 @@ bool IsReachedByFeed(Pool& pool, const std::string& namespace_name,
     }
   }
   return feed_versions == listed_versions;
+}
+
+std::string ReadDeletionRevision(Pool& pool) {
+  return GetValueOrThrow(pool.StartRevisionRead(kDeletionMarkerNamespace).get()).revision;
+}
+
+// Returns the namespaces of tables that were deleted since `revision`, which is a result of
+// ReadDeletionRevision. Returns nothing if the feed does not prove which these are.
+std::optional<std::set<std::string>> ListDeletedNamespaces(Pool& pool,
+                                                           const std::string& revision) {
+  const std::string current_revision = ReadDeletionRevision(pool);
+  std::set<std::string> names;
+  if (revision == current_revision) {
+    return names;
+  }
+  // Only a page that ends at a listed revision has the transactions that are decided but not
+  // resolved (S42). Further pages might never catch up with constant deletions.
+  const auto page = pool.node().ReadChanges({.namespace_name = kDeletionMarkerNamespace,
+                                             .after = revision,
+                                             .timeout = std::chrono::milliseconds(1)});
+  if (!page.ok() || page->revision != current_revision) {
+    return std::nullopt;
+  }
+  for (const deed::ChangeEntry& change : page->changes) {
+    for (const deed::PartInfo& marker : change.added) {
+      if (marker.name.starts_with(GetNamespaceName(""))) {
+        names.insert(marker.name);
+      }
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -263,14 +296,18 @@ bool TransactionSnapshot::TryNewInstant(const Request& request, bool observes_al
     }
   }
 
-  if (!pivots.empty()) {
-    if (!ObservePivots(pivots, before)) {
-      return false;
-    }
-  } else if (definitions.size() == 1 && rows.empty() && !namespace_names) {
+  if (pivots.empty() && definitions.size() == 1 && rows.empty() && !namespace_names) {
     observations_ = std::move(before);  // A single read is an instant.
     namespace_names_.reset();
     return true;
+  }
+  // An absent table has no version, so it may be created and deleted between its two reads.
+  const auto is_absent = [](const auto& entry) { return !entry.second.table; };
+  const bool proves_absence = namespace_names || std::ranges::any_of(before, is_absent);
+  const std::string deletion_revision = proves_absence ? ReadDeletionRevision(pool_) : "";
+
+  if (!pivots.empty() && !ObservePivots(pivots, before)) {
+    return false;
   }
 
   // After the instant.
@@ -280,6 +317,13 @@ bool TransactionSnapshot::TryNewInstant(const Request& request, bool observes_al
     if (are_namespaces_returned_) {
       ThrowConflict("the list of tables", request);
     }
+    is_proven = !request.lists_namespaces;
+    namespace_names.reset();
+  }
+  const std::optional<Names> deleted_names =
+      proves_absence ? ListDeletedNamespaces(pool_, deletion_revision) : Names();
+  if (namespace_names &&
+      !(deleted_names && std::ranges::includes(*namespace_names, *deleted_names))) {
     is_proven = !request.lists_namespaces;
     namespace_names.reset();
   }
@@ -294,6 +338,9 @@ bool TransactionSnapshot::TryNewInstant(const Request& request, bool observes_al
       if (observation.is_definition_returned) {
         ThrowConflict("the definition of \"" + name + "\"", request);
       }
+      is_proven = is_proven && !required.contains(name);
+      before.erase(first);
+    } else if (!observation.table && (!deleted_names || deleted_names->contains(name))) {
       is_proven = is_proven && !required.contains(name);
       before.erase(first);
     } else if (pivots.contains(name)) {

@@ -55,6 +55,19 @@ def test_statement_sees_whole_transactions(attach, options):
         future.result()
 
 
+@pytest.mark.parametrize("options", [(), ("READ_ONLY",)])
+def test_listing_has_a_table_that_is_renamed_back_and_forth(attach, options):
+    writer = attach()
+    writer.run_sql("CREATE TABLE t (id INT)")
+    reader = attach("TIMEOUT '300s'", *options)
+    renames = "ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME TO t;" * 300
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(writer.run_sql, renames)
+        while not future.done():
+            assert reader.run_sql("SHOW TABLES") in ([["t"]], [["u"]])
+        future.result()
+
+
 def test_busy_tables_are_read_at_one_instant(start_cluster):
     """Each writer adds a row to t and then one to u, or both in one transaction."""
     cluster = start_cluster(1, "--in-memory", "--latency", "s3")
