@@ -6,6 +6,7 @@
 #include "duckdb/main/attached_database.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/connection_manager.hpp"
+#include "duckdb/main/prepared_statement_data.hpp"
 #include "duckdb/planner/extension_callback.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "extensions/duckdb/appender_guard.h"
@@ -26,11 +27,27 @@ class ConnectionState : public ClientContextState {
       : is_adbc_transaction_(!context.transaction.IsAutoCommit()) {}
 
   bool has_started_planning() const { return has_started_planning_; }
+  void RecordFailedCommit() { must_throw_error_ = is_relation_; }
 
   // DuckDB calls this before it plans a statement, but not before it binds a relation.
   bool CanRequestRebind() override {
     has_started_planning_ = true;
-    return false;
+    // Only then does DuckDB call OnFinalizePrepare, which costs a copy of the statement.
+    return may_be_relation_;
+  }
+
+  RebindQueryInfo OnFinalizePrepare(ClientContext& /*context*/, PreparedStatementData& statement,
+                                    PreparedStatementMode /*mode*/) override {
+    is_relation_ = statement.statement_type == StatementType::RELATION_STATEMENT;
+    return RebindQueryInfo::DO_NOT_REBIND;
+  }
+
+  // A logical plan cannot be copied, so DuckDB must plan the original.
+  RebindQueryInfo OnPlanningError(ClientContext& /*context*/, SQLStatement& statement,
+                                  ErrorData& /*error*/) override {
+    return statement.type == StatementType::LOGICAL_PLAN_STATEMENT
+               ? RebindQueryInfo::ATTEMPT_TO_REBIND
+               : RebindQueryInfo::DO_NOT_REBIND;
   }
 
   void TransactionBegin(MetaTransaction& /*transaction*/, ClientContext& /*context*/) override {
@@ -55,6 +72,8 @@ class ConnectionState : public ClientContextState {
       is_adbc_transaction_ = context.GetCurrentQuery() == kAdbcBeginQuery;
     }
     is_flushing_ = IsAppenderFlush(context);
+    // A relation that writes has no text, and neither have the statements of a PIVOT.
+    may_be_relation_ = context.transaction.IsAutoCommit() && context.GetCurrentQuery().empty();
   }
 
   using ClientContextState::TransactionRollback;
@@ -78,6 +97,10 @@ class ConnectionState : public ClientContextState {
       context.ActiveTransaction().GetTransaction(*pool);  // So that a further COMMIT fails.
       is_adbc_transaction_ = is_reopened_ = true;
     }
+    may_be_relation_ = is_relation_ = false;
+    if (std::exchange(must_throw_error_, false) && error && error->HasError()) {
+      error->Throw();
+    }
   }
 
  private:
@@ -87,6 +110,9 @@ class ConnectionState : public ClientContextState {
   bool is_reopened_ = false;                       // And it has run no statement.
   shared_ptr<AttachedDatabase> rolled_back_pool_;  // By the running statement.
   bool is_flushing_ = false;                       // That statement is the INSERT of an appender.
+  bool may_be_relation_ = false;
+  bool is_relation_ = false;
+  bool must_throw_error_ = false;  // That relation's commit has failed.
 };
 
 ConnectionState& GetConnectionState(ClientContext& context) {
@@ -116,6 +142,10 @@ void RegisterConnectionStates(DatabaseInstance& instance) {
   for (const auto& context : ConnectionManager::Get(instance).GetConnectionList()) {
     GetConnectionState(*context);
   }
+}
+
+void ReportFailedCommit(ClientContext& context) {
+  GetConnectionState(context).RecordFailedCommit();
 }
 
 void CheckRelationWrite(ClientContext& context) {

@@ -1,4 +1,4 @@
-// Follows each connection, to correct two callers in DuckDB that mishandle a failed commit.
+// Follows each connection, to correct the callers in DuckDB that mishandle a failed commit.
 #pragma once
 
 #include "duckdb/main/client_context.hpp"
@@ -10,6 +10,10 @@ namespace duckdb::deedstore {
 // DuckDB's ADBC driver starts no new transaction after a failed commit, so each later statement
 // would commit on its own. Such a connection gets an aborted transaction, which ROLLBACK ends.
 void RegisterConnectionStates(DatabaseInstance& instance);
+
+// Python's `insert_into` and `create` discard the result of their statement, which has the error of
+// its commit. If the running statement is a relation, this makes it throw that error at its end.
+void ReportFailedCommit(ClientContext& context);
 
 // The `update` and `delete` of a relation ignore the error of their statement. They report only
 // that of an earlier binding, so this throws if the binder runs for one of them in autocommit mode.

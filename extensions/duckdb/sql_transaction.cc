@@ -11,6 +11,7 @@
 #include "extensions/duckdb/row_writer.h"
 #include "extensions/duckdb/table_entry.h"
 #include "extensions/duckdb/table_identity.h"
+#include "extensions/duckdb/temporary_commit.h"
 
 namespace duckdb::deedstore {
 namespace {
@@ -292,11 +293,11 @@ void SqlTransaction::MergeSmallParts(const TableEntry& entry) {
 
 void SqlTransaction::CommitBeforeTemporaryTables() {
   const std::lock_guard lock(mutex_);
-  if (std::exchange(precedes_temporary_tables_, true)) {
+  if (temporary_transaction_ != nullptr) {
     return;
   }
   MetaTransaction& databases = MetaTransaction::Get(client_);
-  databases.GetTransaction(*ClientData::Get(client_).temporary_objects);
+  temporary_transaction_ = &databases.GetTransaction(*ClientData::Get(client_).temporary_objects);
   // The transaction manager returns this transaction again.
   databases.RemoveTransaction(catalog_.GetAttached());
   databases.GetTransaction(catalog_.GetAttached());
@@ -334,6 +335,9 @@ void SqlTransaction::Commit() {
   }
   if (mutations_.empty()) {
     return;
+  }
+  if (temporary_transaction_ != nullptr) {
+    PrepareTemporaryCommit(*temporary_transaction_);
   }
   for (const auto& [namespace_name, state] : tables_) {
     if (state.pause) {

@@ -98,7 +98,7 @@ class SqlTransaction : public Transaction {
   std::recursive_mutex mutex_;
   TransactionSnapshot snapshot_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // See AddAppenderGuard.
-  bool precedes_temporary_tables_ = false;
+  Transaction* temporary_transaction_ = nullptr;  // Once set, its commit follows this one.
   std::optional<transaction_t> unfinished_flush_query_;
   std::map<std::string, TableState> tables_;  // By namespace name.
   std::vector<std::unique_ptr<TableEntry>> entries_;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "extensions/duckdb/commit_statement.h"
+#include "extensions/duckdb/connection_state.h"
 #include "extensions/duckdb/sql_transaction.h"
 
 namespace duckdb::deedstore {
@@ -33,11 +34,12 @@ class SqlTransactionManager : public TransactionManager {
     return started;
   }
 
-  ErrorData CommitTransaction(ClientContext& /*context*/, Transaction& transaction) override {
+  ErrorData CommitTransaction(ClientContext& context, Transaction& transaction) override {
     try {
       ExtractTransaction(transaction)->Commit();
       return {};
     } catch (const std::exception& exception) {
+      ReportFailedCommit(context);
       return {exception};
     }
   }

@@ -211,6 +211,27 @@ def update_relation(attach_sql, setting_sql):
     return errors
 
 
+def write_relations(attach_sql, setting_sql):
+    """Returns the error of each call, or None. Each runs beside an unread result."""
+    connection, error_type = connect_python(attach_sql)
+    connection.execute(setting_sql)
+    errors = []
+    for method, table in (
+        ("insert_into", "t"),
+        ("create", "u"),
+        ("create", "v"),
+        ("insert_into", "v"),
+    ):
+        connection.execute("FROM range(10000)").fetchone()
+        try:
+            getattr(connection.sql("SELECT 1 AS id"), method)(table)
+            errors.append(None)
+        except error_type as exception:
+            errors.append(str(exception))
+    connection.close()
+    return errors
+
+
 def drop_table_after_fork(attach_sql):
     """Returns the exit code of the child, which is 1 if the statement fails."""
     connection, error_type = connect_python(attach_sql)

@@ -39,6 +39,38 @@ def test_conflict_keeps_the_temporary_tables(process, attach, table):
     assert process.run_sql(f"{move_sql}; COMMIT; SELECT id FROM t UNION ALL FROM staging") == [[1]]
 
 
+@pytest.mark.parametrize(
+    ("staging_sql", "expected_error"),
+    [
+        ("DELETE FROM staging; ALTER TABLE staging ADD other INT", "Nothing was committed"),
+        ("UPDATE staging SET id = 2; ALTER TABLE staging ALTER id TYPE TEXT", "Nothing was"),
+        ("INSERT INTO staging VALUES (2), (2); CREATE UNIQUE INDEX i ON staging (id)", "duplicate"),
+    ],
+)
+def test_failed_commit_of_temporary_tables_keeps_the_pool(process, staging_sql, expected_error):
+    process.run_sql("CREATE TEMP TABLE staging AS SELECT 1 AS id")
+    process.run_sql(f"BEGIN; INSERT INTO t FROM staging; {staging_sql}")
+    with pytest.raises(SqlError, match=expected_error):
+        process.run_sql("COMMIT")
+    assert [process.run_sql(f"FROM {table}") for table in ("t", "staging")] == [[], [[1]]]
+
+
+def test_conflict_rolls_back_the_rows_and_indexes_of_temporary_tables(process, attach):
+    process.run_sql("CREATE TEMP TABLE staging (id INT PRIMARY KEY)")
+    transaction_sql = """BEGIN; ALTER TABLE staging ADD other INT; INSERT INTO t (id) VALUES (1);
+        INSERT INTO staging (id) FROM range(3000); UPDATE staging SET other = 1"""
+    process.run_sql(transaction_sql)
+    attach().run_sql("ALTER TABLE t ADD other INT")
+    with pytest.raises(SqlError, match="deed_conflict"):
+        process.run_sql("COMMIT")
+    assert process.run_sql("FROM staging") == []
+    process.run_sql(f"{transaction_sql}; COMMIT")
+    assert process.run_sql("SELECT sum(other) FROM staging UNION ALL SELECT id FROM t") == [
+        [3000],
+        [1],
+    ]
+
+
 @pytest.mark.parametrize("pragma", ["enable_optimizer", "disable_optimizer"])
 def test_commit_of_a_failed_transaction_fails(process, pragma):
     process.run_sql(f"PRAGMA {pragma}; BEGIN; INSERT INTO t VALUES (0); ROLLBACK")
@@ -108,6 +140,23 @@ def test_update_of_a_relation_needs_a_transaction(store, process, sql):
     errors = run_scenario(store, "update_relation", sql)
     assert ["outside BEGIN and COMMIT" in error for error in errors] == [True, True]
     assert process.run_sql("FROM t") == [[1211]]
+
+
+@pytest.mark.parametrize("pragma", ["enable_optimizer", "disable_optimizer"])
+def test_relation_raises_the_error_of_its_commit(store, process, pragma):
+    # Only the commits find that t lacks its identity part, and that u has other properties.
+    store.run_deed("drop", "main.t")
+    store.run_deed("set-properties", "main.u", "--attribute", "program=other")
+    insert_error, create_error, *errors = run_scenario(store, "write_relations", f"PRAGMA {pragma}")
+    assert "Failed to commit: deed_precondition_failed" in str(insert_error)
+    assert "Failed to commit: deed_conflict" in str(create_error)
+    assert errors == [None, None]
+    assert process.run_sql("FROM v") == [[1], [1]]
+
+
+def test_statements_of_a_pivot_commit(process):
+    process.run_sql("CREATE TABLE u AS PIVOT (SELECT 'a' AS name, 2 AS n) ON name USING max(n)")
+    assert process.run_sql("SELECT a FROM u") == [[2]]
 
 
 def test_appender_commits_nothing_after_its_transaction(store, process):
