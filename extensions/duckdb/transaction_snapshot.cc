@@ -108,31 +108,26 @@ std::string ReadDeletionRevision(Pool& pool) {
   return GetValueOrThrow(pool.StartRevisionRead(kDeletionMarkerNamespace).get()).revision;
 }
 
-// Returns the namespaces of tables that were deleted since `revision`, which is a result of
-// ReadDeletionRevision. Returns nothing if the feed does not prove which these are.
-std::optional<std::set<std::string>> ListDeletedNamespaces(Pool& pool,
-                                                           const std::string& revision) {
+// Returns true if it is proven that `listed_names` has the namespace of each table that was deleted
+// or renamed since `revision`, which is a result of ReadDeletionRevision.
+bool AreDeletedTablesListed(Pool& pool, const std::string& revision,
+                            const std::set<std::string>& listed_names) {
   const std::string current_revision = ReadDeletionRevision(pool);
-  std::set<std::string> names;
   if (revision == current_revision) {
-    return names;
+    return true;
   }
   // Only a page that ends at a listed revision has the transactions that are decided but not
   // resolved (S42). Further pages might never catch up with constant deletions.
   const auto page = pool.node().ReadChanges({.namespace_name = kDeletionMarkerNamespace,
                                              .after = revision,
                                              .timeout = std::chrono::milliseconds(1)});
-  if (!page.ok() || page->revision != current_revision) {
-    return std::nullopt;
-  }
-  for (const deed::ChangeEntry& change : page->changes) {
-    for (const deed::PartInfo& marker : change.added) {
-      if (marker.name.starts_with(GetNamespaceName(""))) {
-        names.insert(marker.name);
-      }
-    }
-  }
-  return names;
+  const auto is_unlisted_table = [&](const deed::PartInfo& marker) {
+    return marker.name.starts_with(GetNamespaceName("")) && !listed_names.contains(marker.name);
+  };
+  return page.ok() && page->revision == current_revision &&
+         std::ranges::none_of(page->changes, [&](const deed::ChangeEntry& change) {
+           return std::ranges::any_of(change.added, is_unlisted_table);
+         });
 }
 
 }  // namespace
@@ -301,10 +296,17 @@ bool TransactionSnapshot::TryNewInstant(const Request& request, bool observes_al
     namespace_names_.reset();
     return true;
   }
-  // An absent table has no version, so it may be created and deleted between its two reads.
-  const auto is_absent = [](const auto& entry) { return !entry.second.table; };
-  const bool proves_absence = namespace_names || std::ranges::any_of(before, is_absent);
-  const std::string deletion_revision = proves_absence ? ReadDeletionRevision(pool_) : "";
+  // An absent table has no version, and may be created and deleted between two reads. So the
+  // revisions of its namespace enclose the second read, and those of the markers the second
+  // listing.
+  Names absent_tables;
+  for (const auto& [name, observation] : before) {
+    if (!observation.table && definitions.contains(name)) {
+      absent_tables.insert(name);
+    }
+  }
+  const Observations absent_before = ObserveTables({}, absent_tables, absent_tables);
+  const std::string deletion_revision = namespace_names ? ReadDeletionRevision(pool_) : "";
 
   if (!pivots.empty() && !ObservePivots(pivots, before)) {
     return false;
@@ -320,13 +322,11 @@ bool TransactionSnapshot::TryNewInstant(const Request& request, bool observes_al
     is_proven = !request.lists_namespaces;
     namespace_names.reset();
   }
-  const std::optional<Names> deleted_names =
-      proves_absence ? ListDeletedNamespaces(pool_, deletion_revision) : Names();
-  if (namespace_names &&
-      !(deleted_names && std::ranges::includes(*namespace_names, *deleted_names))) {
+  if (namespace_names && !AreDeletedTablesListed(pool_, deletion_revision, *namespace_names)) {
     is_proven = !request.lists_namespaces;
     namespace_names.reset();
   }
+  const Observations absent_after = ObserveTables({}, absent_tables, absent_tables);
   for (const std::string& name : definitions) {
     const auto first = before.find(name);
     const auto second = after.find(name);
@@ -340,7 +340,8 @@ bool TransactionSnapshot::TryNewInstant(const Request& request, bool observes_al
       }
       is_proven = is_proven && !required.contains(name);
       before.erase(first);
-    } else if (!observation.table && (!deleted_names || deleted_names->contains(name))) {
+    } else if (!observation.table && !HasSameRows(name, absent_before.at(name).revision,
+                                                  absent_after.at(name).revision)) {
       is_proven = is_proven && !required.contains(name);
       before.erase(first);
     } else if (pivots.contains(name)) {

@@ -16,8 +16,7 @@ namespace duckdb::deedstore {
 // current. The pool has no revision across namespaces, so an instant is proven by two reads of each
 // table, one before it and one after it, between which the table has not changed. The rows of the
 // *pivot* tables may change all the time, since their listing defines the instant. Several pivots
-// need a barrier, or else a moment without a change. A table that is absent in the second read was
-// absent at the instant unless its namespace has been deleted in between.
+// need a barrier, or else a moment without a change.
 //
 // To read a table that it has not observed at its instant, the snapshot moves to a later one. That
 // fails with deed_conflict if anything that it has returned has changed. Not thread-safe.

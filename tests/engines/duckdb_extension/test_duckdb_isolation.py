@@ -68,6 +68,39 @@ def test_listing_has_a_table_that_is_renamed_back_and_forth(attach, options):
         future.result()
 
 
+def test_statement_sees_a_table_that_is_created_and_dropped(attach):
+    """While the pool has no table u, that name selects an empty table in memory."""
+    writer = attach()
+    writer.run_sql("CREATE TABLE t AS SELECT 1 AS id")
+    reader = attach("TIMEOUT '300s'", "READ_ONLY")
+    reader.run_sql("CREATE TABLE memory.u (id INT); SET search_path = 'db.main,memory.main'")
+    moves = """BEGIN; CREATE TABLE u AS FROM t; DELETE FROM t; COMMIT;
+        BEGIN; INSERT INTO t FROM u; DROP TABLE u; COMMIT;"""
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(writer.run_sql, moves * 150)
+        while not future.done():
+            try:
+                assert reader.run_sql(TOTAL_QUERY) == [[1]]
+            except SqlError as error:
+                if "deed_conflict" not in str(error):
+                    raise
+        future.result()
+    assert reader.run_sql(TOTAL_QUERY) == [[1]]
+
+
+@pytest.mark.parametrize("options", [(), ("READ_ONLY",)])
+@pytest.mark.parametrize("directory_depth", [0, 6])
+def test_table_is_joined_with_a_file(attach, tmp_path, options, directory_depth):
+    """DuckDB looks up the path as a table first. The longer one is no valid namespace name."""
+    attach().run_sql(TABLES_SQL)
+    path = tmp_path.joinpath(*["d" * 200] * directory_depth, "ids.csv")
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text("id\n1\n2\n")
+    query = f"SELECT id FROM '{path}' JOIN t USING (id)"
+    reader = attach(*options)
+    assert [reader.run_sql(sql) for sql in (query, f"BEGIN; {query}")] == [[[1]], [[1]]]
+
+
 def test_busy_tables_are_read_at_one_instant(start_cluster):
     """Each writer adds a row to t and then one to u, or both in one transaction."""
     cluster = start_cluster(1, "--in-memory", "--latency", "s3")
