@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "duckdb/execution/operator/scan/physical_column_data_scan.hpp"
+#include "duckdb/main/config.hpp"
 #include "duckdb/parser/expression/cast_expression.hpp"
 #include "duckdb/parser/expression/constant_expression.hpp"
 #include "extensions/duckdb/table_definition.h"
@@ -56,6 +57,13 @@ void CheckAppenderInput(ClientContext& context, const PhysicalOperator& input) {
   }
   for (const PhysicalOperator& child : input.GetChildren()) {
     CheckAppenderInput(context, child);
+  }
+}
+
+void CheckShellImport(ClientContext& context) {
+  if (context.transaction.IsAutoCommit() && !IsRunningStatement(context) &&
+      DBConfig::GetConfig(context).options.duckdb_api == "cli") {
+    ThrowUnsupported("the shell's .import outside BEGIN and COMMIT");
   }
 }
 

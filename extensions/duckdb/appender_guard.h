@@ -16,6 +16,10 @@ bool IsAppenderFlush(ClientContext& context);
 // Throws in autocommit mode if `input` reads the rows of any kind of appender.
 void CheckAppenderInput(ClientContext& context, const PhysicalOperator& input);
 
+// Throws if DuckDB's shell prepares a write in autocommit mode, which only `.import` does. That
+// command then runs BEGIN and COMMIT itself, and discards the result of the COMMIT.
+void CheckShellImport(ClientContext& context);
+
 // Makes the creation of an appender fail in autocommit mode, the only failure that an ingest
 // reports. DuckDB has no hook for it. But only an appender looks up a table outside a statement,
 // and copies its defaults after that transaction has ended. So this gives one column an equivalent

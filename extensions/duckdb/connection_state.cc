@@ -1,8 +1,11 @@
 #include "extensions/duckdb/connection_state.h"
 
+#include <algorithm>
+#include <array>
 #include <string_view>
 #include <utility>
 
+#include "duckdb/execution/operator/scan/physical_table_scan.hpp"
 #include "duckdb/main/attached_database.hpp"
 #include "duckdb/main/client_context_state.hpp"
 #include "duckdb/main/connection_manager.hpp"
@@ -19,6 +22,27 @@ namespace {
 constexpr const char* kConnectionStateKey = "deed";
 // Only this text shows that the ADBC driver may have started a transaction.
 constexpr std::string_view kAdbcBeginQuery = "START TRANSACTION";
+
+// These functions keep a reference to a table's entry, which in a pool ends with its transaction.
+// They do not register that read, so DuckDB would not bind them again in a later transaction.
+constexpr std::array<std::string_view, 4> kEntryFunctionNames = {
+    "duckdb_table_sample", "pragma_show", "pragma_storage_info", "pragma_table_info"};
+
+bool HasEntryFunction(const PhysicalOperator& plan) {
+  if (plan.type == PhysicalOperatorType::TABLE_SCAN &&
+      std::ranges::count(kEntryFunctionNames, plan.Cast<PhysicalTableScan>().function.name) > 0) {
+    return true;
+  }
+  return std::ranges::any_of(plan.GetChildren(), HasEntryFunction);
+}
+
+RebindQueryInfo SelectRebind(const PreparedStatementData& statement,
+                             RebindQueryInfo current_rebind) {
+  return current_rebind == RebindQueryInfo::DO_NOT_REBIND && statement.physical_plan &&
+                 HasEntryFunction(statement.physical_plan->Root())
+             ? RebindQueryInfo::ATTEMPT_TO_REBIND
+             : current_rebind;
+}
 
 class ConnectionState : public ClientContextState {
  public:
@@ -48,6 +72,17 @@ class ConnectionState : public ClientContextState {
     return statement.type == StatementType::LOGICAL_PLAN_STATEMENT
                ? RebindQueryInfo::ATTEMPT_TO_REBIND
                : RebindQueryInfo::DO_NOT_REBIND;
+  }
+
+  RebindQueryInfo OnExecutePrepared(ClientContext& /*context*/, PreparedStatementCallbackInfo& info,
+                                    RebindQueryInfo current_rebind) override {
+    return SelectRebind(info.prepared_statement, current_rebind);
+  }
+
+  RebindQueryInfo OnRebindPreparedStatement(ClientContext& /*context*/,
+                                            BindPreparedStatementCallbackInfo& info,
+                                            RebindQueryInfo current_rebind) override {
+    return SelectRebind(info.prepared_statement, current_rebind);
   }
 
   void TransactionBegin(MetaTransaction& /*transaction*/, ClientContext& /*context*/) override {

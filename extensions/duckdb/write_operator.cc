@@ -140,6 +140,7 @@ class WriteOperator : public PhysicalOperator {
 PhysicalOperator& CreateWriteOperator(ClientContext& context, PhysicalPlanGenerator& planner,
                                       WritePlan plan, PhysicalOperator& input) {
   CheckAppenderInput(context, input);
+  CheckShellImport(context);
   PhysicalOperator& write = planner.Make<WriteOperator>(std::move(plan));
   write.children.push_back(input);
   return write;

@@ -232,6 +232,15 @@ def write_relations(attach_sql, setting_sql):
     return errors
 
 
+def count_columns_with_executemany(attach_sql):
+    """Python prepares the query in one transaction, and executes it in others."""
+    connection, _ = connect_python(attach_sql)
+    query = "SELECT count(*) FROM pragma_table_info('t')"
+    rows = connection.executemany(query, [[], []]).fetchall()
+    connection.close()
+    return rows
+
+
 def drop_table_after_fork(attach_sql):
     """Returns the exit code of the child, which is 1 if the statement fails."""
     connection, error_type = connect_python(attach_sql)

@@ -159,6 +159,47 @@ def test_statements_of_a_pivot_commit(process):
     assert process.run_sql("SELECT a FROM u") == [[2]]
 
 
+def run_shell(store, *commands):
+    setup_sql = f"""SET autoinstall_known_extensions = false; LOAD '{EXTENSION_PATH}';
+        ATTACH '{store.env["DEED_POOL"]}' AS db (TYPE deed); USE db"""
+    arguments = [text for command in (setup_sql, *commands) for text in ("-c", command)]
+    return subprocess.run(
+        [DUCKDB_BINARY_DIRECTORY / "duckdb", "-unsigned", "-bail", *arguments],
+        env=create_environment(store.env),
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        timeout=300,
+        check=False,
+    )
+
+
+@pytest.mark.parametrize("column_type", ["INT", "JSON", "ENUM('1')", "STRUCT(a INT)[]"])
+def test_import_of_the_shell_needs_a_transaction(store, attach, tmp_path, column_type):
+    process = attach()
+    process.run_sql(f"CREATE TABLE t (value {column_type})")
+    (tmp_path / "rows.csv").write_text("[]\n" if column_type.endswith("[]") else "1\n")
+    import_command = f".import --csv {tmp_path / 'rows.csv'} t"
+    refusal = run_shell(store, import_command)
+    assert refusal.returncode == 1
+    assert ".import outside BEGIN and COMMIT" in refusal.stderr
+    result = run_shell(store, "BEGIN", import_command, "COMMIT", "INSERT INTO t FROM t")
+    assert result.returncode == 0, result.stderr
+    assert process.run_sql("SELECT count(*) FROM t") == [[2]]
+
+
+@pytest.mark.parametrize("function", ["pragma_table_info", "pragma_show"])
+def test_prepared_statement_reads_the_current_columns(process, function):
+    process.run_sql(f"PREPARE query AS SELECT (SELECT count(*) FROM {function}('t'))")
+    assert process.run_sql("EXECUTE query") == [[1]]
+    assert process.run_sql("ALTER TABLE t ADD other INT; EXECUTE query") == [[2]]
+
+
+@pytest.mark.usefixtures("process")
+def test_statement_that_a_client_has_prepared_reads_the_columns(store):
+    assert run_scenario(store, "count_columns_with_executemany") == [[1]]
+
+
 def test_appender_commits_nothing_after_its_transaction(store, process):
     assert "outside BEGIN and COMMIT" in run_scenario(store, "destroy_appender_after_rollback")
     assert process.run_sql("FROM t") == []
