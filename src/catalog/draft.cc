@@ -70,12 +70,14 @@ void Draft::RecordDrop(std::string_view prefix) {
   dropped_prefix_digests_.push_back(ComputeNameDigest(prefix));
 }
 
-void Draft::AddUndo(const std::string& operation_id, const std::string& prefix) {
+void Draft::AddUndo(const std::string& operation_id, const std::string& prefix,
+                    bool may_move_part) {
   if (undo_ == nullptr) {
     undo_ = std::make_shared<pb::Undo>();
   }
   undo_->set_operation_id(operation_id);
   undo_->add_prefixes(prefix);
+  undo_->set_binds_names(undo_->binds_names() || may_move_part);
 }
 
 Change Draft::CreateChange(uint64_t time_ms) const {
@@ -95,7 +97,7 @@ void Draft::MoveChangesTo(std::vector<Change>& changes, uint64_t time_ms, int ma
   last_index_ = std::max(last_index_, view_.last_index + 1);
   AppendPurges(changes, time_ms, max_part_count);
   changes.emplace_back(CreateChange(time_ms)).header.set_last_index(last_index_);
-  if (undo_ != nullptr) {
+  if (undo_ != nullptr && !undo_->binds_names()) {
     undo_->set_binds_names(std::ranges::any_of(
         std::views::values(entries_),
         [](const Entry& entry) { return entry.is_edited && entry.current != nullptr; }));

@@ -61,7 +61,7 @@ class Draft {
   // Adds `prefix` to the drop history of the shard (S101).
   void RecordDrop(std::string_view prefix);
   // Lets the parts with `prefix`, which the operation drops, stay restorable (S67).
-  void AddUndo(const std::string& operation_id, const std::string& prefix);
+  void AddUndo(const std::string& operation_id, const std::string& prefix, bool may_move_part);
   const PartTable& table() const { return view_.parts; }
 
   // They have no version if the namespace has never had any.

@@ -465,7 +465,8 @@ class Planner {
     }
     if (!mutation.is_permanent() &&
         (UsesProperties(mutation) || !draft.GetParts(mutation.source_name(), 0).empty())) {
-      draft.AddUndo(operation_.operation_id(), mutation.source_name());
+      draft.AddUndo(operation_.operation_id(), mutation.source_name(),
+                    UnbindsNameBesideDrop(operation_, mutation));
     }
     if (IsSoleMutationOfNamespace(mutation) &&
         ShouldDeferDrop(draft.table(), mutation.source_name(), input_.max_parts_per_change,

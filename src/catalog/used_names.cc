@@ -1,5 +1,7 @@
 #include "catalog/used_names.h"
 
+#include <algorithm>
+
 #include "catalog/mutated_namespaces.h"
 
 namespace deed {
@@ -25,6 +27,22 @@ std::optional<std::vector<std::string>> GetUsedNames(const pb::Operation& operat
     }
   }
   return names;
+}
+
+bool UnbindsNameBesideDrop(const pb::Operation& operation, const pb::Mutation& drop) {
+  const auto has_prefix = [&](const std::string& name) {
+    return name.starts_with(drop.source_name());
+  };
+  return std::ranges::any_of(operation.mutations(), [&](const pb::Mutation& mutation) {
+    if (mutation.source_namespace() != drop.source_namespace()) {
+      return false;
+    }
+    if (mutation.type() == pb::Mutation::CONCATENATE) {
+      return std::ranges::any_of(mutation.sources(), has_prefix, &pb::Mutation::Source::name);
+    }
+    return (mutation.type() == pb::Mutation::RENAME || mutation.type() == pb::Mutation::REMOVE) &&
+           has_prefix(mutation.source_name());
+  });
 }
 
 }  // namespace deed

@@ -13,4 +13,8 @@ namespace deed {
 std::optional<std::vector<std::string>> GetUsedNames(const pb::Operation& operation,
                                                      std::string_view namespace_name);
 
+// Returns true if another mutation than a drop unbinds a name that has the prefix of `drop`. The
+// view of `drop` then has a part that may have moved to another namespace (S175).
+bool UnbindsNameBesideDrop(const pb::Operation& operation, const pb::Mutation& drop);
+
 }  // namespace deed

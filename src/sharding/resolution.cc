@@ -207,7 +207,7 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
     if (intent.has_epoch()) {
       undo->set_epoch(intent.epoch());
     }
-    undo->set_binds_names(!staged.empty() || intent.has_transfer());
+    undo->set_binds_names(undo->binds_names() || !staged.empty() || intent.has_transfer());
     changes.back().undo = undo;
   }
   for (PartPointer& part : removed) {

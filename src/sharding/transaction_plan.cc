@@ -11,6 +11,7 @@
 #include "catalog/mutated_namespaces.h"
 #include "catalog/sequence_reservation.h"
 #include "catalog/shard_map.h"
+#include "catalog/used_names.h"
 #include "format/shard_name.h"
 #include "sharding/stated_sequences.h"
 #include "sharding/transfer_plan.h"
@@ -155,6 +156,7 @@ Status AddViews(const NamespaceMaps& maps, ShareMap& shares, PlannerInput& input
 void AddDroppedPrefixes(const pb::Operation& operation, const PlannerInput& input,
                         ShareMap& shares) {
   for (const pb::Mutation& mutation : operation.mutations()) {
+    const bool may_move_part = IsDrop(mutation) && UnbindsNameBesideDrop(operation, mutation);
     for (auto& [shard, share] : shares) {
       if (IsDrop(mutation) && GetNamespace(shard) == mutation.source_namespace() &&
           (share.intent.version_count() > 0 ||
@@ -163,6 +165,8 @@ void AddDroppedPrefixes(const pb::Operation& operation, const PlannerInput& inpu
         if (!mutation.is_permanent()) {
           share.intent.mutable_undo()->set_operation_id(operation.operation_id());
           share.intent.mutable_undo()->add_prefixes(mutation.source_name());
+          share.intent.mutable_undo()->set_binds_names(share.intent.undo().binds_names() ||
+                                                       may_move_part);
         }
       }
     }

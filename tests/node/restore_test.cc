@@ -1090,6 +1090,29 @@ TEST_F(SplitRestoreTest, OnlyADropThatBoundNoNameIsUndoneBesideNewParts) {
   EXPECT_THAT(Restore(undo_of_merge), IsRefusedAsDuplicate());
 }
 
+TEST_F(SplitRestoreTest, ADropBesideTheMoveOfOneOfItsPartsIsNotUndoneBesideNewParts) {
+  for (const bool is_split : {false, true}) {  // One record, and then two phases.
+    if (is_split) {
+      Split();
+    }
+    const auto commit_with_drop = [&](Mutation mutation) {
+      CommitMutations({Drop{"t"}, Drop{"u"}});
+      for (const char* name : {"p0", "p1", "p2", "other"}) {
+        CommitMutations({CreatePut(GetNode(), "t", name)});
+      }
+      const RestoreRequest undo = CommitUndoable({std::move(mutation), Drop{"t", "p"}}, "p");
+      CommitMutations({CreatePut(GetNode(), "t", "new")});
+      return undo;
+    };
+    EXPECT_THAT(Restore(commit_with_drop(Rename{"t", "p0", "moved", "u"})), IsRefusedAsDuplicate());
+    EXPECT_THAT(Restore(commit_with_drop(Concatenate{"t", {{"other"}, {"p0"}}, "joined", "u"})),
+                IsRefusedAsDuplicate());
+    EXPECT_THAT(Restore(commit_with_drop(Remove{"t", "p0"})), IsRefusedAsDuplicate());
+    EXPECT_TRUE(Restore(commit_with_drop(Rename{"t", "other", "moved", "u"})).ok());
+    EXPECT_TRUE(Restore(commit_with_drop(Clone{"t", "p0", "copy", "u"})).ok());
+  }
+}
+
 TEST_F(SplitRestoreTest, ARestoreInAnyGenerationPreventsTheUndoOfAnEarlierDrop) {
   for (const bool is_split : {false, true}) {
     CommitMutations({Drop{"t"}, CreatePut(GetNode(), "t", "p0")});
