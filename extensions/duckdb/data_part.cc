@@ -65,16 +65,12 @@ deed::Remove DataPart::CreateRemoval(const std::string& namespace_name) const {
 }
 
 DataParts SelectDataParts(std::vector<deed::PartInfo> listing) {
-  const auto table_count = std::ranges::count_if(listing, [](const deed::PartInfo& info) {
-    return info.name.starts_with(kIdentityPartPrefix);
-  });
   DataParts parts;
   for (deed::PartInfo& info : listing) {
     if (info.name.starts_with(kDataPartPrefix)) {
       DataPart part{.info = std::move(info)};
       part.lacks_table_id =
           part.info.attributes && !part.info.attributes->contains(kTableIdAttribute);
-      part.has_unknown_table = part.lacks_table_id && table_count > 1;
       parts.push_back(std::make_shared<const DataPart>(std::move(part)));
     }
   }

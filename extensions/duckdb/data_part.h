@@ -39,8 +39,6 @@ struct DataPart {
   deed::Upload upload = {};                    // Set if the part is uncommitted.
   std::shared_ptr<LocalCopy> local_copy = {};  // Set if a later statement may read that upload.
   bool lacks_table_id = false;                 // Version 0.5 wrote the part.
-  // It lacks that id, and the namespace has the identity parts of several tables.
-  bool has_unknown_table = false;
 };
 
 using DataParts = std::vector<std::shared_ptr<const DataPart>>;

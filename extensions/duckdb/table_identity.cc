@@ -58,6 +58,15 @@ LogicalType NormalizeFileType(const LogicalType& type) {
       definition.name, part.name);
 }
 
+// Version 0.5 recorded renamed columns and initial values only in the properties, which are lost.
+[[noreturn]] void ThrowLegacyMix(const deed::PartInfo& part, const TableDefinition& definition) {
+  throw IOException(
+      "deed_precondition_failed: table \"%s\" has the parts of another table of version 0.5, whose "
+      "columns are unknown. To read them with the columns of this table, run `deed rm %s %s`. The "
+      "values are right if both tables had the same columns and the other one was never altered.",
+      definition.name, GetNamespaceName(definition.name), part.name);
+}
+
 }  // namespace
 
 std::string GetIdentityPartName(const TableDefinition& definition) {
@@ -92,6 +101,8 @@ void CheckIdentity(const std::vector<deed::PartInfo>& listing, const TableDefini
     } else if (definition.created_column_count ||
                !GetAttribute(part, kColumnDigestAttribute).empty()) {
       ThrowForeignPart(part, definition);
+    } else {
+      ThrowLegacyMix(part, definition);
     }
   }
   for (const deed::PartInfo& part : listing) {
@@ -111,14 +122,11 @@ void CheckFileColumns(const DataPart& part, const child_list_t<LogicalType>& fil
   }
   for (size_t index = 0; index < definition.columns.size(); ++index) {
     const Column& column = definition.columns[index];
-    // A default may evaluate to NULL, so it alone does not make a part of the only table foreign.
-    const bool has_initial_value = !part.has_unknown_table || !column.default_sql ||
-                                   *column.default_sql == "NULL" || !column.initial_value.IsNull();
     const bool is_valid = index < file_columns.size()
                               ? file_columns[index].first == column.stored_name &&
                                     NormalizeFileType(file_columns[index].second) ==
                                         NormalizeFileType(GetStoredType(column.type))
-                              : column.is_nullable && has_initial_value;
+                              : column.is_nullable;
     if (!is_valid) {
       ThrowForeignPart(part.info, definition);
     }

@@ -19,8 +19,8 @@ deed::Put CreateIdentityPut(const std::string& namespace_name, const TableDefini
                             bool is_new_table);
 
 // Throws IOException if the listing, which has attributes, lacks the table's identity part, or has
-// parts of another table with other columns. Version 0.5 stored no digest, so a mix of its tables
-// passes, and a scan calls CheckFileColumns for each part that lacks a table id.
+// parts of another table whose columns may differ. The data parts of version 0.5 do not name their
+// table, so a scan also calls CheckFileColumns for each of them.
 void CheckIdentity(const std::vector<deed::PartInfo>& listing, const TableDefinition& definition);
 
 // Throws IOException unless `file_columns`, which are those of the part's Parquet file, are the

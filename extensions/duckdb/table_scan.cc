@@ -93,8 +93,7 @@ class PartFileReader : public MultiFileReader {
       PartFile file{.part = parts[index], .index_in_table = index};
       const bool may_match = std::ranges::all_of(filters.filters, [&](const auto& filter) {
         const column_t column = column_ids[filter.first];
-        // The bounds in a part of another table may be those of other columns.
-        return IsVirtualColumn(column) || file.part->has_unknown_table ||
+        return IsVirtualColumn(column) ||
                MayMatchFilter(file.part->GetAttributes(), column, types[column], *filter.second);
       });
       if (!may_match) {

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 
 import pytest
 from duckdb_process import DuckdbProcess, SqlError
@@ -34,9 +35,20 @@ def remove_fields_after_version_0_5(node):
     node.commit(*(mutation | {"namespace": "main.t"} for mutation in mutations)).expect(200)
 
 
+def confirm_equal_columns(cluster, process):
+    """Runs the command that the refusal names."""
+    with pytest.raises(SqlError, match="another table of version 0.5") as refusal:
+        process.run_sql("FROM t")
+    cluster.run_deed(*re.search("`deed (rm .*)`", str(refusal.value))[1].split())
+
+
 @pytest.fixture
-def create_restored_table(start_cluster):
-    cluster = start_cluster(1, "--in-memory")
+def cluster(start_cluster):
+    return start_cluster(1, "--in-memory")
+
+
+@pytest.fixture
+def create_restored_table(cluster):
     with contextlib.closing(DuckdbProcess(cluster.env)) as process:
 
         def create_table(old_sql, new_sql, *restore_options, is_new_table_legacy=True):
@@ -54,9 +66,26 @@ def create_restored_table(start_cluster):
         yield create_table
 
 
-def test_equal_columns_are_read_and_merged(create_restored_table):
+@pytest.mark.parametrize(
+    "change_sql",
+    [
+        "ALTER TABLE t ADD b INT; ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a",
+        "ALTER TABLE t ADD b INT DEFAULT 2",
+    ],
+)
+def test_table_that_was_altered_before_its_drop_is_refused(create_restored_table, change_sql):
+    process = create_restored_table(
+        f"CREATE TABLE t AS SELECT 1 AS a; {change_sql}", "CREATE TABLE t (a INT, b INT)"
+    )
+    for sql in ("FROM t", "FROM t WHERE a = 5", "DELETE FROM t"):
+        with pytest.raises(SqlError, match="another table of version 0.5"):
+            process.run_sql(sql)
+
+
+def test_equal_columns_are_read_and_merged(cluster, create_restored_table):
     sql = f"CREATE TABLE t AS SELECT {TYPED_COLUMNS}" + "; INSERT INTO t (id) VALUES (2)" * 4
     process = create_restored_table(sql, sql)
+    confirm_equal_columns(cluster, process)
     process.run_sql("ALTER TABLE t ADD weight INT DEFAULT 3; ALTER TABLE t ADD other INT")
     query = "SELECT count(*), count(pair), sum(weight) FROM t WHERE id > 0"
     assert process.run_sql(query) == [[10, 2, 30]]
@@ -100,3 +129,16 @@ def test_other_columns_are_refused(create_restored_table, columns):
     for sql in ("FROM t", "FROM t WHERE id = 1", "DELETE FROM t"):
         with pytest.raises(SqlError, match="of another table"):
             process.run_sql(sql)
+
+
+@pytest.mark.parametrize(
+    "columns",
+    ["id INT", "id INT, size TINYINT", "size INT, id INT", "id INT, size INT, n INT NOT NULL"],
+)
+def test_files_are_compared_after_a_false_confirmation(cluster, create_restored_table, columns):
+    process = create_restored_table(
+        "CREATE TABLE t AS SELECT 1 AS id, 2 AS size", f"CREATE TABLE t ({columns})"
+    )
+    confirm_equal_columns(cluster, process)
+    with pytest.raises(SqlError, match="of another table, whose columns may differ"):
+        process.run_sql("FROM t")
