@@ -249,6 +249,8 @@ The mutants of the claim lease and of S139 went with [that code](bugs/known_k13_
 `writer_passes_queued_reader`, `names_wait_for_bulk_lock` and `try_waits_in_earlier_shard` name unit tests, because a deadlock ends at the deadline of its tries, which no oracle counts as a failure.
 `snapshot_positions_not_compared` does too, because no scenario has a transaction with two snapshots. `proven_parts_not_compared` would need a deposed leader and a deletion within one wait for a key.
 
+`import_ignores_forgotten_marker`, `import_leaves_decided_offset`, `import_without_notice` and `restart_ignores_claims` name unit tests, because no scenario restarts an import or imports an export.
+
 ## The run on 0.6.0
 
 All 363 mutants of 6b1a7d9c ran in one call, with at most 1,500 seeds each, after `require_ignores_version` had been repaired, since it did not compile. A check of the simulator caught 314, a unit test 39, and 2 crashed. Eight survived:

@@ -51,6 +51,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "upgrade.pml": [[]],
     "discard.pml": [[]],
     "erasure.pml": [[]],
+    "copy_offsets.pml": [[]],
     "copy_sources.pml": [[]],
     "backup.pml": [[]],
     "backup_workers.pml": [[]],

@@ -5,6 +5,7 @@
  *
  * Bounds: 3 runs, 2 parts. The namespace starts empty, or with parts whose markers are missing.
  * A transfer or a copy may once give it another table, into which both parts were imported.
+ * Instead, it may leave during a restart, and return. The later runs then have --first-import.
  *
  * Abstractions:
  *   - The output of a merge stays, so a namespace never becomes empty again.
@@ -16,6 +17,14 @@ bool has_marker[2];
 byte import_count[2];
 bit table;
 bool has_table_marker[2];
+bool has_forgotten_marker[2];
+bool has_returned;
+
+#ifdef MUTANT_IMPORT_IGNORES_FORGOTTEN_MARKER
+#define IS_FORGOTTEN(index) false
+#else
+#define IS_FORGOTTEN(index) has_forgotten_marker[index]
+#endif
 
 #ifdef MUTANT_IMPORT_WITHOUT_FENCE
 #define IS_SAME_TABLE true
@@ -36,7 +45,7 @@ proctype run_import() {
     byte index;
     bit own_table;
     own_table = table;
-    is_record_complete = import_count[0] + import_count[1] == 0;
+    is_record_complete = import_count[0] + import_count[1] == 0 || has_returned;
 #ifdef MUTANT_IMPORT_TRUSTS_ANY_MARKER
     is_record_complete = is_record_complete || has_marker[0] || has_marker[1];
 #else
@@ -58,7 +67,7 @@ proctype run_import() {
         atomic {
             if
             :: !saw_marker && !saw_part && is_record_complete && !is_present[index] &&
-               MAY_CREATE_MARKER(index) && IS_SAME_TABLE ->
+               MAY_CREATE_MARKER(index) && IS_SAME_TABLE && !IS_FORGOTTEN(index) ->
                 is_present[index] = true;
                 has_marker[index] = true;
                 import_count[index]++;
@@ -87,6 +96,11 @@ init {
     :: atomic {
            table == 0 -> table = 1;
            is_present[0] = true; is_present[1] = true; import_count[0] = 1; import_count[1] = 1
+       }
+    :: atomic {
+           table == 0 && has_table_marker[0] -> table = 1; has_returned = true;
+           has_forgotten_marker[0] = has_marker[0]; has_forgotten_marker[1] = has_marker[1];
+           has_marker[0] = false; has_marker[1] = false
        }
     od
 }

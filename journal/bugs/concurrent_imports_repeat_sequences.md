@@ -13,6 +13,6 @@ For a restart, the unfinished runs are the claims. Its first transaction require
 
 **Cost, by reasoning.** Two more transactions for each import of an export. The claim of an interrupted import gives the exports of other tables an offset until it is repeated, or the table is dropped.
 
-**What remains.** [An import and a restart](import_during_restart_repeats_sequence.md) do not see each other, and two exports of 0.5.0 with one namespace name count as one table.
+**Later fixes.** [An import and a restart](import_during_restart_repeats_sequence.md) did not see each other, and [shares could get different offsets](concurrent_imports_give_shares_other_offsets.md).
 
 **Tests.** `test_concurrent_imports_repeat_no_sequence` and `RestoredSequenceTest.ConcurrentRestartsOfTwoTablesRepeatNoSequence`.

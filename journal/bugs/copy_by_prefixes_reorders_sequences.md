@@ -12,6 +12,6 @@
 
 **Cost, by reasoning.** The restart of a prefix of another table lists the whole state, unless the target is empty.
 
-**What remains.** The prefixes can still get different offsets if the colliding parts of the target are copies themselves, or if each prefix has its own export.
+**Later fix.** The prefixes [could still get different offsets](later_prefix_gets_other_sequence_offset.md) if the colliding parts of the target were copies themselves, or if each prefix had its own export.
 
 **Tests.** `test_imports_of_all_prefixes_add_one_offset`, `test_import_of_a_prefix_ignores_the_merges_of_other_prefixes` and `TheRestartsOfAllPrefixesAddOneOffsetBesideAWriter`.

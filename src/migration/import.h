@@ -26,8 +26,10 @@ struct ImportOptions {
   RemovedPartPolicy removed_part_policy = RemovedPartPolicy::kFail;
   // The caller states that the namespace has had no import whose markers are missing.
   bool is_first_import = false;
-  // If the namespace is empty, the import first removes the markers of its source's names.
+  // If the namespace is empty, the import first forgets the markers of its source's names.
   bool restarts = false;
+  // The parts may get another sequence offset than those of earlier imports from the same table.
+  bool allows_reorder = false;
   PipelineOptions pipeline = {};
   // If set, it receives the error of each part that fails without ending the import.
   std::function<void(const Status&)> on_failed_part = nullptr;

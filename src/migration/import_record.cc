@@ -8,7 +8,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/bytes.h"
 #include "base/errors.h"
 #include "catalog/drop_history.h"
 #include "catalog/properties.h"
@@ -18,7 +17,6 @@
 #include "deed/limits.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
-#include "runtime/hash.h"
 
 namespace deed {
 namespace {
@@ -27,12 +25,8 @@ constexpr size_t kMarkersPerRemoval = 1000;
 constexpr size_t kMaxRemovalsInFlight = 8;
 constexpr std::string_view kTableMarkerInfix = "/table-";
 constexpr const char* kRetiredSuffix = "-retired";
-
-// A marker outlasts the erasure of its part, so it does not contain the name.
-std::string ComputeShortDigest(std::string_view text) {
-  constexpr size_t kDigestBytes = 16;
-  return EncodeHex(ViewBytes(ComputeSha256(text)).substr(0, kDigestBytes));
-}
+constexpr const char* kForgottenSuffix = "-forgotten";
+constexpr const char* kArrivalMarkerName = "arrival";
 
 std::string GetTableMarkerName(std::string_view marker_prefix, std::string_view suffix) {
   return fmt::format("{}{}{}", marker_prefix.substr(0, marker_prefix.find('/')), kTableMarkerInfix,
@@ -88,9 +82,9 @@ Task<Result<StoredTable>> ReadStoredTable(const NodeClient& node, MarkedNamespac
   std::string origin = fmt::format("{} {}", copy_index_sum, table.properties.base_index());
   for (const pb::Properties::FormerName& former : table.properties.former_names()) {
     origin +=
-        fmt::format(" {} {}", ComputeShortDigest(former.namespace_name()), former.max_index());
+        fmt::format(" {} {}", ComputeMarkerDigest(former.namespace_name()), former.max_index());
   }
-  table.marker_name = GetTableMarkerName(marked.marker_prefix, ComputeShortDigest(origin));
+  table.marker_name = GetTableMarkerName(marked.marker_prefix, ComputeMarkerDigest(origin));
   co_return table;
 }
 
@@ -111,10 +105,6 @@ Task<Result<StoredTable>> WaitForStoredTable(const NodeClient& node, MarkedNames
 }
 
 }  // namespace
-
-std::string GetImportMarkerPrefix(std::string_view namespace_name) {
-  return ComputeShortDigest(namespace_name) + '/';
-}
 
 bool IsTableMarker(std::string_view marker_name) { return marker_name.contains(kTableMarkerInfix); }
 
@@ -163,8 +153,7 @@ Task<Status> ConvertCopiedTableMarker(const NodeClient& node, std::string marker
 ImportRecord::ImportRecord(const NodeClient& node, std::string namespace_name)
     : node_(node),
       namespace_name_(std::move(namespace_name)),
-      marker_namespace_(namespace_name_ < kMarkerNamespaces.front() ? kMarkerNamespaces.front()
-                                                                    : kMarkerNamespaces.back()),
+      marker_namespace_(GetImportMarkerNamespace(namespace_name_)),
       marker_prefix_(GetImportMarkerPrefix(namespace_name_)) {}
 
 Task<Result<ImportRecord::TableState>> ImportRecord::ReadTable() {
@@ -252,19 +241,18 @@ Task<Status> ImportRecord::RetireMarkers(MarkerVersions markers,
   std::vector<std::vector<Mutation>> batches;
   for (const auto& [name, version] : markers) {
     const bool is_forgotten = forgotten_names.contains(name);
-    if (!is_forgotten && name.ends_with(kRetiredSuffix)) {
+    if (name.ends_with(kForgottenSuffix) || (!is_forgotten && name.ends_with(kRetiredSuffix))) {
       continue;
     }
     if (batches.empty() || batches.back().size() >= kMarkersPerRemoval) {
       batches.push_back({CreateTableLock(namespace_name_, name)});
     }
     batches.back().emplace_back(Remove{marker_namespace_, name, version, /*ignore_missing=*/true});
-    if (!is_forgotten) {
-      batches.back().emplace_back(Put{.namespace_name = marker_namespace_,
-                                      .name = name + kRetiredSuffix,
-                                      .ignore_existing = true,
-                                      .is_empty = true});
-    }
+    const char* suffix = is_forgotten ? kForgottenSuffix : kRetiredSuffix;
+    batches.back().emplace_back(Put{.namespace_name = marker_namespace_,
+                                    .name = name.substr(0, name.rfind(kRetiredSuffix)) + suffix,
+                                    .ignore_existing = true,
+                                    .is_empty = true});
   }
   // A batch is refused if another share has imported one of its names, after all its own batches.
   co_return co_await RunInParallel(
@@ -297,9 +285,23 @@ Task<Result<bool>> ImportRecord::BelongsToTable() const {
   co_return marker.has_value();
 }
 
-Task<Status> ImportRecord::AssignToTable() const {
-  return CommitMarkers(node_, {CreateTableLock(namespace_name_, table_marker_name_),
-                               CreateTableMarker(marker_namespace_, table_marker_name_)});
+Task<Status> ImportRecord::AssignToTable(bool has_arrived_parts) const {
+  std::vector<Mutation> mutations{CreateTableLock(namespace_name_, table_marker_name_),
+                                  CreateTableMarker(marker_namespace_, table_marker_name_)};
+  if (has_arrived_parts) {  // A delayed restart retires only the version that it has listed.
+    mutations.emplace_back(Put{.namespace_name = marker_namespace_,
+                               .name = marker_prefix_ + kArrivalMarkerName,
+                               .overwrite = true,
+                               .is_empty = true});
+  }
+  return CommitMarkers(node_, std::move(mutations));
+}
+
+Task<Result<bool>> ImportRecord::HasArrivalMarker() const {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const auto marker,
+      co_await node_.FindPart(marker_namespace_, marker_prefix_ + kArrivalMarkerName));
+  co_return marker.has_value();
 }
 
 Task<Result<bool>> ImportRecord::HasMarker(std::string_view name) const {
@@ -312,6 +314,13 @@ Task<Result<bool>> ImportRecord::HasRetiredMarker(std::string_view name) const {
   DEED_CO_ASSIGN_OR_RETURN(
       const auto marker,
       co_await node_.TryFindPart(marker_namespace_, GetMarkerName(name) + kRetiredSuffix));
+  co_return marker.has_value();
+}
+
+Task<Result<bool>> ImportRecord::HasForgottenMarker(std::string_view name) const {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const auto marker,
+      co_await node_.TryFindPart(marker_namespace_, GetMarkerName(name) + kForgottenSuffix));
   co_return marker.has_value();
 }
 
@@ -334,14 +343,6 @@ Task<Result<std::optional<uint64_t>>> ImportRecord::ReadSequenceOffset(
   DEED_CO_RETURN_IF_ERROR(
       co_await node_.VisitParts(marker_namespace_, {.prefix = prefix}, add_marker));
   co_return max_offset;
-}
-
-Task<Status> ImportRecord::StoreSequenceOffset(std::string source_id, uint64_t offset) const {
-  const std::string name = GetOffsetMarkerPrefix(source_id) + std::to_string(offset);
-  return CommitMarkers(node_, {Put{.namespace_name = marker_namespace_,
-                                   .name = name,
-                                   .ignore_existing = true,
-                                   .is_empty = true}});
 }
 
 std::string ImportRecord::GetOffsetMarkerPrefix(const std::string& source_id) const {
@@ -369,7 +370,7 @@ size_t ImportRecord::HashPartName(std::string_view name) const {
 }
 
 std::string ImportRecord::GetMarkerName(std::string_view name) const {
-  return marker_prefix_ + ComputeShortDigest(name);
+  return marker_prefix_ + ComputeMarkerDigest(name);
 }
 
 }  // namespace deed

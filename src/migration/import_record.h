@@ -14,11 +14,9 @@
 #include "base/names.h"
 #include "copy/node_client.h"
 #include "migration/source_parts.h"
+#include "service/import_claims.h"
 
 namespace deed {
-
-// Returns the start of the names of all markers of `namespace_name`. It ends with their only slash.
-std::string GetImportMarkerPrefix(std::string_view namespace_name);
 
 // Returns true for a marker that names the table of the other markers, instead of a part.
 bool IsTableMarker(std::string_view marker_name);
@@ -55,7 +53,9 @@ Task<Status> ConvertCopiedTableMarker(const NodeClient& node, std::string marker
 //
 // Markers stay with the name of the namespace, whereas a transfer, a snapshot or a restore gives it
 // the parts of another table. So they are complete only beside a *table marker* with the positions
-// of the latest such events. A *retired* marker is from before the namespace was emptied.
+// of the latest such events. A *retired* marker is from before the namespace was emptied. So is a
+// *forgotten* one, whose name the source of a restart has, and which counts as absent. Neither
+// proves anything beside an *arrival marker*: the parts from before the restart may have returned.
 class ImportRecord {
  public:
   using SourceVisit = std::function<Task<Status>(PartVisitor)>;
@@ -73,7 +73,7 @@ class ImportRecord {
   // A later one fails with kPreconditionFailed if the table is another.
   Task<Result<TableState>> ReadTable();
 
-  // If the namespace has no part, as after a drop, removes the markers of the parts that
+  // If the namespace has no part, as after a drop, forgets the markers of the parts that
   // `visit_source` visits. The others are retired, since the source may hold merged forms of their
   // parts. A share may not know all names of its export, so it also stores a restart marker.
   Task<Status> ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_source,
@@ -88,18 +88,21 @@ class ImportRecord {
   // Returns true if the table has its table marker.
   Task<Result<bool>> BelongsToTable() const;
   // States that each name that was imported into the namespace's table has a marker.
-  Task<Status> AssignToTable() const;
+  // `has_arrived_parts` also stores the arrival marker, which lasts until the next restart.
+  Task<Status> AssignToTable(bool has_arrived_parts) const;
+  Task<Result<bool>> HasArrivalMarker() const;
 
-  // These two make one try.
+  // These three make one try.
   Task<Result<bool>> HasMarker(std::string_view name) const;
   Task<Result<bool>> HasRetiredMarker(std::string_view name) const;
+  Task<Result<bool>> HasForgottenMarker(std::string_view name) const;
   // Returns a mutation that is refused if the marker exists.
   Result<Put> CreateMarker(std::string_view name) const;
 
-  // The sequence offset of a source is in the name of a marker, since a backup copies only those.
-  // Returns the highest one since the last restart, if any.
+  // See OffsetDecisions.
+  std::string GetOffsetMarkerPrefix(const std::string& source_id) const;
+  // Returns the highest offset that a marker without a decision has for `source_id`, if any.
   Task<Result<std::optional<uint64_t>>> ReadSequenceOffset(std::string source_id) const;
-  Task<Status> StoreSequenceOffset(std::string source_id, uint64_t offset) const;
 
   // By HashPartName: true if the name has only a retired marker.
   using MarkerStates = std::unordered_map<size_t, bool>;
@@ -109,17 +112,17 @@ class ImportRecord {
 
   // See SequenceClaims.
   const std::string& marker_namespace() const { return marker_namespace_; }
-  std::string GetClaimPrefix() const { return marker_prefix_ + "claim-"; }
+  std::string GetClaimPrefix() const { return GetImportClaimPrefix(namespace_name_); }
+  const std::string& namespace_name() const { return namespace_name_; }
 
  private:
   using MarkerVersions = std::map<std::string, std::string>;  // By name.
 
   std::string GetMarkerName(std::string_view name) const;
-  std::string GetOffsetMarkerPrefix(const std::string& source_id) const;
   std::string GetRestartMarkerName(const ExportSummary& summary) const;
   // Omits the table markers and the claims.
   Task<Result<MarkerVersions>> ListMarkers() const;
-  // Removes those of `markers` that `forgotten_names` has, and retires the others.
+  // Forgets those of `markers` that `forgotten_names` has, and retires the others.
   Task<Status> RetireMarkers(MarkerVersions markers, std::set<std::string> forgotten_names) const;
 
   const NodeClient& node_;

@@ -13,23 +13,14 @@
 #include "catalog/drop_history.h"
 #include "catalog/sequence_reservation.h"
 #include "copy/outcome_status.h"
+#include "deed/limits.h"
+#include "migration/offset_decisions.h"
 #include "migration/source_parts.h"
+#include "runtime/backoff.h"
 #include "service/sequence_offsets.h"
 
 namespace deed {
 namespace {
-
-uint64_t FindLastFullDropIndex(const ShardDrops& drops) {
-  uint64_t index = 0;
-  for (const pb::DropHistory& history : drops.histories) {
-    for (int entry = 0; entry < history.indexes_size(); ++entry) {
-      index = GetNameSize(history.prefix_digests(entry)) == 0
-                  ? std::max(index, history.indexes(entry))
-                  : index;
-    }
-  }
-  return index;
-}
 
 class ImportSequencePlanner {
  public:
@@ -43,31 +34,45 @@ class ImportSequencePlanner {
     if (parts_.empty()) {
       co_return ImportSequences();
     }
-    claims_.SetRun(scope_.summary.table_id,
+    claims_.SetRun(GetClaimingTableId(),
                    fmt::format("{} {} {} {}", scope_.summary.id, scope_.share.number,
                                scope_.share.count, options_.selection.prefix));
-    const std::string target_id =
-        (co_await node_.DescribePool()).id + "/" + options_.namespace_name;
-    is_divided_ = scope_.summary.has_shares && scope_.summary.table_id != target_id;
+    DEED_CO_RETURN_IF_ERROR(co_await decisions_.ReadTarget());
+    is_divided_ = scope_.summary.has_shares && !decisions_.is_own_export();
+    Backoff backoff(node_.runtime(), 100ms, 2s);
+    std::optional<TimePoint> deadline;
     // Only a comparison that follows the reservation and the claim of its offset counts.
-    for (std::optional<uint64_t> claimed_offset;;) {
-      DEED_CO_ASSIGN_OR_RETURN(const Comparison comparison, co_await CompareParts());
-      const uint64_t offset = comparison.offset;
-      const bool is_final = !comparison.has_pending_parts || offset == claimed_offset;
-      if (offset != comparison.stored_offset &&
-          (offset > 0 || (is_divided_ && offset == claimed_offset))) {
-        DEED_CO_RETURN_IF_ERROR(co_await record_.StoreSequenceOffset(GetSourceId(), offset));
+    for (std::optional<Comparison> claimed;;) {
+      DEED_CO_ASSIGN_OR_RETURN(const Comparison comparison, co_await CompareParts(claimed));
+      const uint64_t offset = comparison.decision.offset;
+      if (comparison.conflict != Conflict::kNone) {
+        DEED_CO_RETURN_IF_ERROR(co_await claims_.ReleaseClaims());
+        claimed.reset();
+        // The other run usually moves its claim to another range, or releases it.
+        deadline = deadline.value_or(node_.runtime().GetTime() + ClampTimeout(node_.timeout()));
+        if (comparison.conflict != Conflict::kClaim || !co_await backoff.Wait(*deadline)) {
+          co_return MakeOrderError(comparison.conflict, offset);
+        }
+      } else if (!comparison.has_pending_parts || (claimed && claimed->decision.offset == offset)) {
+        bool is_decided = !comparison.has_pending_parts &&
+                          offset == comparison.latest.decision.value_or(OffsetDecision()).offset;
+        if (!is_decided) {
+          DEED_CO_ASSIGN_OR_RETURN(
+              is_decided, co_await decisions_.StoreDecision(comparison.latest, comparison.decision,
+                                                            comparison.index));
+        }
+        if (is_decided) {
+          co_return ImportSequences{offset, offset + max_sequence_};
+        }
+      } else {
+        // A new offset is far above the index. Its reservation would raise that of other shares.
+        if (!comparison.is_new_offset) {
+          DEED_CO_RETURN_IF_ERROR(co_await ReserveSequences(offset + max_sequence_));
+        }
+        DEED_CO_RETURN_IF_ERROR(
+            co_await claims_.StoreClaim({offset, offset + max_sequence_}, comparison.index));
+        claimed = comparison;
       }
-      if (is_final) {
-        co_return ImportSequences{offset, offset + max_sequence_};
-      }
-      // A new offset is far above the index. Its reservation would raise that of other shares.
-      if (!comparison.is_new_offset) {
-        DEED_CO_RETURN_IF_ERROR(co_await ReserveSequences(offset + max_sequence_));
-      }
-      DEED_CO_RETURN_IF_ERROR(
-          co_await claims_.StoreClaim({offset, offset + max_sequence_}, comparison.index));
-      claimed_offset = offset;
     }
   }
 
@@ -78,18 +83,38 @@ class ImportSequencePlanner {
     bool has_prefix = false;  // So one of the shares of this run may bind it.
   };
 
+  // The reason for which a run cannot use an offset.
+  enum class Conflict { kNone, kClaim, kSequence, kEarlierOffset };
+
   struct Comparison {
-    uint64_t offset = 0;
-    std::optional<uint64_t> stored_offset = {};  // That of the source's marker.
-    uint64_t index = 0;                          // The greatest version index of the namespace.
+    OffsetDecisions::Latest latest = {};
+    OffsetDecision decision = {};  // The one that the run needs.
+    uint64_t index = 0;            // The greatest version index of the namespace.
     bool has_pending_parts = false;
     bool is_new_offset = false;
+    Conflict conflict = Conflict::kNone;  // With the offset of `decision`, which must not change.
   };
 
-  // A share on its own disk recognizes neither the parts of the other shares, nor those of an
-  // export of another prefix. So all divided exports of one table have one offset.
-  std::string GetSourceId() const {
-    return is_divided_ ? scope_.summary.table_id : scope_.summary.id;
+  // Without the id of its pool, an export may be from another table of the same name.
+  std::string GetClaimingTableId() const {
+    const ExportSummary& summary = scope_.summary;
+    return summary.table_id.starts_with('/') ? summary.table_id + " " + summary.id
+                                             : summary.table_id;
+  }
+
+  static Status MakeOrderError(Conflict conflict, uint64_t offset) {
+    const char* cause =
+        conflict == Conflict::kClaim
+            ? "an unfinished import or restore may bind the same sequences; finish that one and "
+              "repeat this run"
+        : conflict == Conflict::kSequence
+            ? "a part would repeat the sequence of another; import into an empty namespace"
+            : "a part would follow later ones, which have a lower offset; import into an empty "
+              "namespace";
+    return MakeError(StatusCode::kPreconditionFailed,
+                     "the imports from this table add the offset {} to its sequences, with which "
+                     "{}, or pass --allow-reorder to let these parts follow all others",
+                     offset, cause);
   }
 
   Task<Status> ReadExport(Source& source) {
@@ -111,15 +136,15 @@ class ImportSequencePlanner {
     co_return IsTransient(status.code()) ? status : Status();
   }
 
-  Task<Result<Comparison>> CompareParts() {
+  Task<Result<Comparison>> CompareParts(const std::optional<Comparison>& claimed) {
     // The index is read first, so that it is not that of a share whose parts the listing lacks.
     DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops,
                              co_await node_.ReadDrops(options_.namespace_name));
     const uint64_t index = std::ranges::max(drops.fence.indexes());
     uint64_t max_used_sequence = index;
     // The claims precede the parts, since a run releases its claim after its last put.
-    DEED_CO_ASSIGN_OR_RETURN(const std::vector<SequenceClaims::Range> claimed_ranges,
-                             co_await claims_.ListOtherRanges(FindLastFullDropIndex(drops)));
+    DEED_CO_ASSIGN_OR_RETURN(const std::vector<SequenceRange> claimed_ranges,
+                             co_await claims_.ListOtherRanges(drops));
     std::vector<uint64_t> assigned_sequences;
     // By the hash of the name. The pass over the export leaves only the parts of other origins.
     std::unordered_map<size_t, uint64_t> stored_sequences;
@@ -138,21 +163,24 @@ class ImportSequencePlanner {
       DEED_CO_ASSIGN_OR_RETURN(markers, co_await record_.ListMarkerStates());
     }
     // The parts with the offset may have been merged, or may be those of another disk.
-    DEED_CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> stored_offset,
-                             co_await record_.ReadSequenceOffset(GetSourceId()));
+    DEED_CO_ASSIGN_OR_RETURN(const OffsetDecisions::Latest latest,
+                             co_await ReadDecision(drops, !stored_sequences.empty()));
 
-    uint64_t offset = stored_offset.value_or(0);
+    const OffsetDecision earlier = latest.decision.value_or(OffsetDecision());
+    uint64_t offset = earlier.offset;
     // It then decides for all shares, which may have any sequence in the range.
-    bool is_first_share = is_divided_ && scope_.summary.lacks_indexes && !stored_offset;
+    bool is_first_share = is_divided_ && scope_.summary.lacks_indexes && !latest.decision;
+    uint64_t min_new_sequence = UINT64_MAX;  // Of the pending parts that the namespace lacks.
     std::ranges::sort(assigned_sequences);
     std::vector<uint64_t> pending_sequences;
     std::vector<uint64_t> later_sequences;  // Of the absent parts of other prefixes.
     for (const ExportedPart& part : parts_) {
       bool is_pending = true;
+      bool is_imported = false;
       if (const auto stored = stored_sequences.find(part.name_hash);
           stored != stored_sequences.end()) {
         is_pending = part.has_prefix && options_.overwrites;
-        const bool is_imported = IsImportedSequence(stored->second, part.sequence);
+        is_imported = IsImportedSequence(stored->second, part.sequence);
         offset = std::max(offset, is_imported ? stored->second - part.sequence : 0);
         is_first_share = is_first_share && !is_imported;
         if (is_imported || is_pending) {
@@ -165,36 +193,97 @@ class ImportSequencePlanner {
       if (is_pending) {
         (part.has_prefix ? pending_sequences : later_sequences).push_back(part.sequence);
       }
+      if (is_pending && part.has_prefix && !is_imported) {
+        min_new_sequence = std::min(min_new_sequence, part.sequence);
+      }
     }
 
     std::ranges::sort(pending_sequences);
-    const auto is_repeated = [&](uint64_t sequence) {
-      return sequence > offset &&
-             (is_first_share ? sequence - offset <= max_sequence_
-                             : std::ranges::binary_search(pending_sequences, sequence - offset));
+    const auto find_conflict = [&](uint64_t candidate) {
+      const auto is_repeated = [&](uint64_t sequence) {
+        return sequence > candidate &&
+               (is_first_share
+                    ? sequence - candidate <= max_sequence_
+                    : std::ranges::binary_search(pending_sequences, sequence - candidate));
+      };
+      const auto is_assigned = [&](uint64_t sequence) {
+        return std::ranges::binary_search(assigned_sequences, sequence + candidate);
+      };
+      const auto is_overlapping = [&](const SequenceRange& range) {
+        return range.Overlaps({candidate, candidate + max_sequence_});
+      };
+      if (std::ranges::any_of(std::views::values(stored_sequences), is_repeated) ||
+          std::ranges::any_of(later_sequences, is_assigned)) {
+        return Conflict::kSequence;
+      }
+      return std::ranges::any_of(claimed_ranges, is_overlapping) ? Conflict::kClaim
+                                                                 : Conflict::kNone;
     };
-    const auto is_assigned = [&](uint64_t sequence) {
-      return std::ranges::binary_search(assigned_sequences, sequence + offset);
-    };
-    const bool is_claimed = std::ranges::any_of(claimed_ranges, [&](SequenceClaims::Range range) {
-      return range.offset < offset + max_sequence_ && offset < range.max_sequence;
-    });
-    if (pending_sequences.empty() ||
-        (!is_claimed && std::ranges::none_of(std::views::values(stored_sequences), is_repeated) &&
-         std::ranges::none_of(later_sequences, is_assigned))) {
-      co_return Comparison{offset, stored_offset, index, !pending_sequences.empty()};
+    Comparison comparison{.latest = latest,
+                          .decision = {offset, std::max(earlier.max_sequence, max_sequence_),
+                                       earlier.max_sequence_of_earlier_offset},
+                          .index = index,
+                          .has_pending_parts = !pending_sequences.empty()};
+    if (pending_sequences.empty()) {
+      co_return comparison;
     }
+    // S151: another offset keeps the order only if the new parts follow all that a decision covers.
+    const bool keeps_order = min_new_sequence > earlier.max_sequence;
+    const Conflict conflict = find_conflict(offset);
+    if (!keeps_order && !options_.allows_reorder) {
+      comparison.conflict = min_new_sequence <= earlier.max_sequence_of_earlier_offset
+                                ? Conflict::kEarlierOffset
+                                : conflict;
+      co_return comparison;
+    }
+    // A return to `offset` could meet the return of the run that has caused the move.
+    const bool has_moved = claimed && claimed->is_new_offset &&
+                           claimed->latest.number == latest.number &&
+                           claimed->decision.offset > offset;
+    if (!has_moved && conflict == Conflict::kNone) {
+      co_return comparison;
+    }
+    comparison.is_new_offset = true;
+    comparison.decision.max_sequence_of_earlier_offset = keeps_order ? earlier.max_sequence : 0;
+    offset = has_moved ? claimed->decision.offset : offset;
+    if (!has_moved || find_conflict(offset) != Conflict::kNone) {
+      offset = FindFreeOffset({offset, offset + max_sequence_}, max_used_sequence, claimed_ranges);
+    }
+    comparison.decision.offset = offset;
+    co_return comparison;
+  }
+
+  uint64_t FindFreeOffset(SequenceRange refused, uint64_t max_used_sequence,
+                          const std::vector<SequenceRange>& claimed_ranges) const {
     // Another share may reserve these sequences, and writers take further ones until the first put.
-    max_used_sequence = std::max(max_used_sequence, offset + max_sequence_);
-    for (const SequenceClaims::Range& range : claimed_ranges) {
+    max_used_sequence = std::max(max_used_sequence, refused.max_sequence);
+    bool is_claimed = false;
+    for (const SequenceRange& range : claimed_ranges) {
       max_used_sequence = std::max(max_used_sequence, range.max_sequence);
+      is_claimed = is_claimed || range.Overlaps(refused);
     }
     // Two runs that have seen each other's claim are unlikely to choose the same offset again.
     const uint64_t spread =
-        is_claimed ? ComputeSha256(fmt::format("{} {}", scope_.summary.table_id, offset))[0] % 16
-                   : 0;
-    co_return Comparison{GetOffsetAbove(max_used_sequence) + spread * kSequenceOffsetUnit,
-                         stored_offset, index, /*has_pending_parts=*/true, /*is_new_offset=*/true};
+        is_claimed
+            ? ComputeSha256(fmt::format("{} {}", GetClaimingTableId(), refused.offset))[0] % 16
+            : 0;
+    return GetOffsetAbove(max_used_sequence) + spread * kSequenceOffsetUnit;
+  }
+
+  Task<Result<OffsetDecisions::Latest>> ReadDecision(const ShardDrops& drops,
+                                                     bool has_parts) const {
+    DEED_CO_ASSIGN_OR_RETURN(
+        OffsetDecisions::Latest latest,
+        co_await decisions_.ReadLatest(FindLastFullDropIndex(drops), has_parts));
+    if (!latest.decision && has_parts) {
+      const std::string& source_id = is_divided_ ? scope_.summary.table_id : scope_.summary.id;
+      DEED_CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> offset,
+                               co_await record_.ReadSequenceOffset(source_id));
+      if (offset) {
+        latest.decision = {*offset, max_sequence_};
+      }
+    }
+    co_return latest;
   }
 
   Task<Status> ReserveSequences(uint64_t max_sequence) const {
@@ -210,6 +299,7 @@ class ImportSequencePlanner {
   const ImportScope& scope_;
   const ImportOptions& options_;
   SequenceClaims& claims_;
+  OffsetDecisions decisions_{node_, options_.namespace_name, scope_.summary};
   std::vector<ExportedPart> parts_;
   bool is_divided_ = false;    // The export has several shares, and is from another table.
   uint64_t max_sequence_ = 0;  // Of `parts_`.

@@ -18,10 +18,11 @@ struct ImportSequences {
 // Returns true if `stored_sequence` is `source_sequence` plus a possible offset, which may be 0.
 bool IsImportedSequence(uint64_t stored_sequence, uint64_t source_sequence);
 
-// Compares the export `source` with the namespace. The offset is the highest one that its parts
-// have or had there, so shares and repetitions agree. If a part would then get the sequence of
-// another, the offset lifts all sequences of the export above those of the namespace. Otherwise it
-// reserves the sequences. It claims them in both cases, unless no part is left to bind.
+// Compares the export `source` with the namespace. The offset is that of the latest decision for
+// the exported table, or a higher one that its parts have there. If a part would then get the
+// sequence of another, a new offset lifts all sequences of the export above those of the namespace.
+// If that would change the order of the table's parts, it fails with kPreconditionFailed, unless
+// `options` have `allows_reorder`. It claims the sequences, unless no part is left to bind.
 Task<Result<ImportSequences>> PlanImportSequences(const NodeClient& node, Source& source,
                                                   const ImportRecord& record,
                                                   const ImportScope& scope,

@@ -59,16 +59,19 @@ Task<Status> PartImporter::Start() {
   DEED_CO_ASSIGN_OR_RETURN(const auto part,
                            co_await node_.FindFirstPart(options_.namespace_name, {}));
   was_namespace_empty_ = !part;
-  DEED_CO_ASSIGN_OR_RETURN(const bool has_restart,
-                           co_await record_.HasRestartMarker(scope_.summary));
-  scope_.imports_retired_names =
-      has_restart || options_.removed_part_policy == RemovedPartPolicy::kImportOnce;
   DEED_CO_ASSIGN_OR_RETURN(has_table_marker_, co_await record_.BelongsToTable());
   is_record_complete_ = has_table_marker_ || was_namespace_empty_ || options_.is_first_import;
   if (options_.is_first_import && !was_namespace_empty_) {
     DEED_CO_RETURN_IF_ERROR(co_await record_.MarkBoundNames());
     DEED_CO_RETURN_IF_ERROR(co_await CommitTableMarker());
   }
+  // It is read after the table marker, since one transaction stores both.
+  DEED_CO_ASSIGN_OR_RETURN(has_arrival_marker_, co_await record_.HasArrivalMarker());
+  DEED_CO_ASSIGN_OR_RETURN(const bool has_restart,
+                           co_await record_.HasRestartMarker(scope_.summary));
+  scope_.imports_retired_names =
+      !has_arrival_marker_ &&
+      (has_restart || options_.removed_part_policy == RemovedPartPolicy::kImportOnce);
   co_return Status();
 }
 
@@ -93,7 +96,7 @@ Task<Status> PartImporter::ReadTable() {
 
 Task<Status> PartImporter::CommitTableMarker() {
   if (is_record_complete_ && !has_table_marker_) {
-    DEED_CO_RETURN_IF_ERROR(co_await record_.AssignToTable());
+    DEED_CO_RETURN_IF_ERROR(co_await record_.AssignToTable(!was_namespace_empty_));
     has_table_marker_ = true;
   }
   co_return Status();
@@ -170,7 +173,7 @@ Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) {
     co_return PartResult{.is_copied = false, .size = part.GetSize()};
   }
   // S104: the marker refuses the transaction if a concurrent run has imported the name meanwhile.
-  if (!has_marker && is_record_complete_) {
+  if (!has_marker && (is_record_complete_ || !is_skipped)) {
     DEED_CO_ASSIGN_OR_RETURN(mutations.emplace_back(), record_.CreateMarker(part.name));
   }
   if (!mutations.empty()) {
@@ -190,14 +193,17 @@ Task<Result<bool>> PartImporter::IsAbsentNameSkipped(const std::string& name,
   if (!has_marker) {  // This lookup comes second, since a marker may be retired meanwhile.
     DEED_CO_ASSIGN_OR_RETURN(is_retired, co_await record_.HasRetiredMarker(name));
   }
+  if (!has_marker && !is_retired && has_arrival_marker_) {
+    DEED_CO_ASSIGN_OR_RETURN(is_retired, co_await record_.HasForgottenMarker(name));
+  }
   if (!has_marker && !is_record_complete_) {
     co_return Status(
         StatusCode::kPreconditionFailed,
         "the table has parts but no complete record of its imports, as after a rename, an "
         "exchange, a snapshot, a restore or an upgrade, so a merge may have replaced this one; "
-        "pass --first-import if no import under another name has bound it, and no repair or "
-        "--restart has discarded its marker, or --if-removed import to import the part in any "
-        "case");
+        "pass --first-import if no import under another name, or with --if-removed import before "
+        "version 0.6, has bound it, and no repair has discarded its marker, or --if-removed import "
+        "to import the part in any case");
   }
   if (!has_marker && (!is_retired || scope_.imports_retired_names)) {
     co_return false;
@@ -207,6 +213,13 @@ Task<Result<bool>> PartImporter::IsAbsentNameSkipped(const std::string& name,
         StatusCode::kPreconditionFailed,
         "the namespace was emptied after an earlier import of it; unless it has moved to "
         "another namespace, pass --restart or --if-removed import to import it again");
+  }
+  if (is_retired && has_arrival_marker_) {  // Skipping may omit its rows.
+    co_return Status(
+        StatusCode::kPreconditionFailed,
+        "it was imported before a --restart, and the parts from before that restart may have "
+        "returned, as by an exchange or an undo; if a merge has replaced it, select the other "
+        "parts with --prefix, and otherwise pass its name as --prefix with --if-removed import");
   }
   if (policy == RemovedPartPolicy::kFail) {
     co_return MakeError(

@@ -72,9 +72,10 @@ class PartImporter {
   std::optional<NamespaceProperties> source_properties_;
   ImportRecord::TableState table_;  // Each put has its fence.
   bool has_table_marker_ = false;
+  bool has_arrival_marker_ = false;
   bool was_namespace_empty_ = false;
-  // Every name that was ever imported has a marker. Otherwise this run writes no markers either,
-  // since they would make a later run trust the record.
+  // Every name that was ever imported has a marker. Otherwise this run writes no table marker,
+  // and marks only the names that it binds.
   bool is_record_complete_ = false;
 };
 

@@ -1,53 +1,32 @@
 #include "migration/sequence_claims.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
-#include <algorithm>
-#include <array>
 #include <optional>
 #include <utility>
 
+#include "base/bytes.h"
 #include "catalog/drop_history.h"
 #include "copy/outcome_status.h"
+#include "service/restore_record.h"
+#include "service/restored_sequences.h"
 
 namespace deed {
-namespace {
-
-// The digests of the table and of the run, the index of the namespace, and the range.
-using ClaimFields = std::array<uint64_t, 5>;
-
-// Returns nullopt for a retired claim.
-std::optional<ClaimFields> ParseClaim(const std::string& text) {
-  const std::vector<std::string> words = absl::StrSplit(text, '-');
-  ClaimFields fields{};
-  for (size_t index = 0; index < fields.size(); ++index) {
-    if (words.size() != fields.size() || !absl::SimpleAtoi(words[index], &fields.at(index))) {
-      return std::nullopt;
-    }
-  }
-  return fields;
-}
-
-}  // namespace
 
 void SequenceClaims::SetRun(const std::string& table_id, const std::string& run_id) {
   table_digest_ = ComputeNameDigest(table_id);
   run_digest_ = ComputeNameDigest(run_id);
 }
 
-Task<Result<std::vector<SequenceClaims::Range>>> SequenceClaims::ListOtherRanges(
-    uint64_t drop_index) {
+Task<Result<std::vector<SequenceRange>>> SequenceClaims::ListOtherRanges(const ShardDrops& drops) {
+  DEED_CO_ASSIGN_OR_RETURN(std::vector<SequenceRange> ranges, co_await ListRestartRanges(drops));
   const std::string prefix = record_.GetClaimPrefix();
-  std::vector<Range> ranges;
+  const uint64_t drop_index = FindLastFullDropIndex(drops);
   own_names_.clear();
   const auto add_claim = [&](PartInfo marker) {
-    if (const std::optional<ClaimFields> fields = ParseClaim(marker.name.substr(prefix.size()))) {
-      const auto [table_digest, run_digest, index, offset, max_sequence] = *fields;
-      if (run_digest == run_digest_) {
+    if (const auto claim = ParseImportClaim(marker.name.substr(prefix.size()))) {
+      if (claim->run_digest == run_digest_) {
         own_names_.push_back(std::move(marker.name));
-      } else if (table_digest != table_digest_ && index >= drop_index) {
-        ranges.push_back({offset, max_sequence});
+      } else if (claim->table_digest != table_digest_ && claim->index >= drop_index) {
+        ranges.push_back(claim->range);
       }
     }
     return Status();
@@ -57,9 +36,39 @@ Task<Result<std::vector<SequenceClaims::Range>>> SequenceClaims::ListOtherRanges
   co_return ranges;
 }
 
-Task<Status> SequenceClaims::StoreClaim(Range range, uint64_t index) {
-  const std::string name = fmt::format("{}{}-{}-{}-{}-{}", record_.GetClaimPrefix(), table_digest_,
-                                       run_digest_, index, range.offset, range.max_sequence);
+// A restart registers, lists the claims, and stores its range with its first parts. So one that
+// registers after this listing sees the claim, and the notice makes the others list them again.
+Task<Result<std::vector<SequenceRange>>> SequenceClaims::ListRestartRanges(
+    const ShardDrops& drops) const {
+  DEED_CO_ASSIGN_OR_RETURN(const ShardDrops record_drops,
+                           co_await node_.ReadDrops(kRestoreNamespace));
+  const std::string pool_id = DecodeHex((co_await node_.DescribePool()).id).value_or("");
+  const std::string guard_name = GetRestoreGuardName(
+      pool_id, GetRestoreRecordGeneration(record_drops), record_.namespace_name());
+  for (bool may_need_notice = !own_names_.empty();; may_need_notice = false) {
+    std::vector<SequenceRange> ranges;
+    bool has_unstarted_restart = false;
+    const auto add_run = [&](const PartInfo& part) -> Status {
+      DEED_ASSIGN_OR_RETURN(const pb::RestoreRun run, ParseRestoreRun(part));
+      if (run.restarts() && run.sequence() == 0) {
+        has_unstarted_restart = true;
+      } else if (run.restarts() && MayBindSequences(run, drops)) {
+        ranges.push_back(GetSequenceRange(run));
+      }
+      return Status();
+    };
+    DEED_CO_RETURN_IF_ERROR(co_await node_.VisitParts(
+        kRestoreNamespace, {.prefix = guard_name, .include_attributes = true}, add_run));
+    if (!has_unstarted_restart || !may_need_notice) {
+      co_return ranges;
+    }
+    DEED_CO_RETURN_IF_ERROR(RequireCommit(co_await node_.Commit(CreateImportNotice(guard_name))));
+  }
+}
+
+Task<Status> SequenceClaims::StoreClaim(SequenceRange range, uint64_t index) {
+  const std::string name =
+      record_.GetClaimPrefix() + FormatImportClaim({table_digest_, run_digest_, index, range});
   std::vector<Mutation> mutations = CreateRemovals();
   mutations.emplace_back(Put{.namespace_name = record_.marker_namespace(),
                              .name = name,
@@ -71,7 +80,11 @@ Task<Status> SequenceClaims::StoreClaim(Range range, uint64_t index) {
 }
 
 Task<Status> SequenceClaims::ReleaseClaims() {
-  co_return own_names_.empty() ? Status() : RequireCommit(co_await node_.Commit(CreateRemovals()));
+  if (!own_names_.empty()) {
+    DEED_CO_RETURN_IF_ERROR(RequireCommit(co_await node_.Commit(CreateRemovals())));
+    own_names_.clear();
+  }
+  co_return Status();
 }
 
 std::vector<Mutation> SequenceClaims::CreateRemovals() const {

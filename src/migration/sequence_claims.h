@@ -14,11 +14,6 @@ namespace deed {
 // that outlasts its run can only cause an offset.
 class SequenceClaims {
  public:
-  struct Range {
-    uint64_t offset = 0;  // The sequences are above it.
-    uint64_t max_sequence = 0;
-  };
-
   // The arguments must outlive the claims.
   SequenceClaims(const NodeClient& node, const ImportRecord& record)
       : node_(node), record_(record) {}
@@ -26,15 +21,18 @@ class SequenceClaims {
   // `table_id` identifies the exported table, and `run_id` a run and its repetitions.
   void SetRun(const std::string& table_id, const std::string& run_id);
 
-  // Returns the claims for other tables that follow the drop of all names at `drop_index`.
-  Task<Result<std::vector<Range>>> ListOtherRanges(uint64_t drop_index);
+  // Returns the ranges of the claims for other tables, and of the unfinished restores with a
+  // restart, that follow the last drop of all names in `drops`. If this run has stored a claim,
+  // each restart without a range will compare its sequences with that claim.
+  Task<Result<std::vector<SequenceRange>>> ListOtherRanges(const ShardDrops& drops);
   // Replaces the claims of this run that were listed or stored. `index` is that of the namespace.
-  Task<Status> StoreClaim(Range range, uint64_t index);
+  Task<Status> StoreClaim(SequenceRange range, uint64_t index);
   // Removes those claims.
   Task<Status> ReleaseClaims();
 
  private:
   std::vector<Mutation> CreateRemovals() const;
+  Task<Result<std::vector<SequenceRange>>> ListRestartRanges(const ShardDrops& drops) const;
 
   const NodeClient& node_;
   const ImportRecord& record_;

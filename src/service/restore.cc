@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -220,18 +221,25 @@ class Restorer {
     if (!record_.run().restarts() || record_.run().part_count() > 0) {
       co_return false;
     }
-    std::vector<pb::RestoreRun> restarts = record_.FindRestartsOfOtherTables();
+    const std::vector<pb::RestoreRun> restarts = record_.FindRestartsOfOtherTables();
     const pb::RestoreRun* earlier = record_.FindEarlierRestart();
     const uint64_t earlier_offset = earlier == nullptr ? 0 : earlier->sequence_offset();
     bool is_new_offset = false;
-    if (const std::pair inputs(restarts.size(), earlier_offset);
+    if (const std::tuple inputs(restarts.size(), earlier_offset, record_.GetImportNoticeVersion());
         std::exchange(comparison_inputs_, inputs) != inputs) {
       DEED_CO_RETURN_IF_ERROR(co_await ReserveSourceSequences());
-      std::erase_if(restarts, [this](const pb::RestoreRun& run) {
-        return run.is_finished() || HasDropOfAllNames(drops_, run.start_fence());
-      });
-      const OtherSequences others{earlier, std::move(restarts),
-                                  std::ranges::max(drops_.fence.indexes())};
+      OtherSequences others{.earlier_restart = earlier,
+                            .target_index = std::ranges::max(drops_.fence.indexes())};
+      if (request_.namespace_name != request_.to_namespace) {
+        others.restarted_prefixes = record_.FindRestartedPrefixes();
+      }
+      DEED_CO_ASSIGN_OR_RETURN(others.claimed_ranges,
+                               co_await ListImportRanges(runtime_, core_, request_, drops_));
+      for (const pb::RestoreRun& run : restarts) {
+        if (MayBindSequences(run, drops_)) {
+          others.claimed_ranges.push_back(GetSequenceRange(run));
+        }
+      }
       DEED_CO_ASSIGN_OR_RETURN(sequence_offset_, co_await CompareSequences(others));
       is_new_offset = sequence_offset_ != 0 && sequence_offset_ != earlier_offset;
     }
@@ -638,8 +646,9 @@ class Restorer {
   pb::DropFence start_fence_;                     // Its positions at the start of this request.
   std::optional<std::pair<Backoff, TimePoint>> conflicts_;  // Those since the last progress.
   uint64_t sequence_offset_ = 0;                            // For a new run.
-  // Of that offset: the number of restarts of other tables, and the offset of an earlier restart.
-  std::optional<std::pair<size_t, uint64_t>> comparison_inputs_;
+  // Of that offset: the number of restarts of other tables, the offset of an earlier restart, and
+  // the version of the latest notice of an import.
+  std::optional<std::tuple<size_t, uint64_t, std::string>> comparison_inputs_;
   // For each selected part, the sequence offset of the unfinished restart that covers it, if any.
   std::vector<std::optional<uint64_t>> restart_offsets_;
   RestoreReport report_;

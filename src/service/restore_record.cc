@@ -23,6 +23,7 @@ namespace {
 
 constexpr const char* kRunAttribute = "run";
 constexpr const char* kRecordIdSuffix = "-id";
+constexpr const char* kImportNoticeSuffix = "-import";
 
 class EmptyUpload final : public StagedUpload {
  public:
@@ -36,14 +37,10 @@ class EmptyUpload final : public StagedUpload {
   StagedContent content_;
 };
 
-// A repair that discards records enters the restore history of their shard (S175).
 Task<Status> ReadRecordGeneration(NodeCore& core, TimePoint deadline, uint64_t& generation) {
   DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops,
                            co_await core.ReadDrops(kRestoreNamespace, deadline));
-  generation = 0;
-  for (const pb::RestoreHistory& history : drops.restores) {
-    generation += history.index();
-  }
+  generation = GetRestoreRecordGeneration(drops);
   co_return Status();
 }
 
@@ -66,16 +63,6 @@ bool MayOverlap(const pb::RestoreRun& run, std::string_view prefix) {
 
 bool IsFinishedWithoutParts(const pb::RestoreRun& run) {
   return run.is_finished() && run.part_count() == 0;
-}
-
-// A guard gives an empty run.
-Result<pb::RestoreRun> ParseRun(const PartInfo& part) {
-  pb::RestoreRun run;
-  if (!run.ParseFromString(part.attributes.value_or(Attributes())[kRunAttribute])) {
-    return MakeError(StatusCode::kCorrupt, "part {} of namespace {} is not a restore's run",
-                     QuoteText(part.name), QuoteText(kRestoreNamespace));
-  }
-  return run;
 }
 
 pb::RestoreRun ExtendRun(pb::RestoreRun run, std::span<const PartInfo> parts, bool is_last,
@@ -106,6 +93,42 @@ std::string FormatSelector(const RestoreRequest& request) {
   return request.time_ms ? fmt::format("at {}", *request.time_ms) : "";
 }
 
+// A repair that discards records enters the restore history of their shard (S175).
+uint64_t GetRestoreRecordGeneration(const ShardDrops& drops) {
+  uint64_t generation = 0;
+  for (const pb::RestoreHistory& history : drops.restores) {
+    generation += history.index();
+  }
+  return generation;
+}
+
+// The pool id keeps the records of a copied namespace from applying to another pool.
+std::string GetRestoreGuardName(const std::string& pool_id_bytes, uint64_t generation,
+                                const std::string& target_namespace) {
+  return (generation == 0 ? "target-" : fmt::format("target{}-", generation)) +
+         EncodeHex(ViewBytes(ComputeSha256(pool_id_bytes + target_namespace)).substr(0, 16));
+}
+
+Result<pb::RestoreRun> ParseRestoreRun(const PartInfo& part) {
+  pb::RestoreRun run;
+  if (!run.ParseFromString(part.attributes.value_or(Attributes())[kRunAttribute])) {
+    return MakeError(StatusCode::kCorrupt, "part {} of namespace {} is not a restore's run",
+                     QuoteText(part.name), QuoteText(kRestoreNamespace));
+  }
+  return run;
+}
+
+// The new version of the guard refuses the transactions that were planned without the notice.
+std::vector<Mutation> CreateImportNotice(const std::string& guard_name) {
+  const auto create_put = [](std::string name) {
+    return Put{.namespace_name = kRestoreNamespace,
+               .name = std::move(name),
+               .overwrite = true,
+               .is_empty = true};
+  };
+  return {create_put(guard_name), create_put(guard_name + kImportNoticeSuffix)};
+}
+
 RestoreRecord::RestoreRecord(Runtime& runtime, NodeCore& core, const RestoreRequest& request)
     : runtime_(runtime),
       core_(core),
@@ -124,10 +147,8 @@ void RestoreRecord::SelectGeneration(uint64_t generation) {
   checked_target_.Clear();
 }
 
-// The pool id keeps the records of a copied namespace from applying to another pool.
 std::string RestoreRecord::GetGuardName(const std::string& target_namespace) const {
-  return (generation_ == 0 ? "target-" : fmt::format("target{}-", generation_)) +
-         EncodeHex(ViewBytes(ComputeSha256(pool_id_ + target_namespace)).substr(0, 16));
+  return GetRestoreGuardName(pool_id_, generation_, target_namespace);
 }
 
 Task<Status> RestoreRecord::Load() {
@@ -156,10 +177,11 @@ Task<Status> RestoreRecord::LoadParts() {
     for (const PartInfo& part : page) {
       versions_[part.name] = part.version;
       if (part.name == guard_name_ || part.name == id_name_ ||
+          part.name == guard_name_ + kImportNoticeSuffix ||
           part.name.starts_with(GetUndoGuardName())) {
         continue;
       }
-      DEED_CO_ASSIGN_OR_RETURN(const pb::RestoreRun run, ParseRun(part));
+      DEED_CO_ASSIGN_OR_RETURN(const pb::RestoreRun run, ParseRestoreRun(part));
       (run.sequence() == 0 ? unstarted_runs_ : runs_).push_back({part.name, run});
       if (run.undoes_drop()) {
         undo_run_names_.insert(part.name);
@@ -439,12 +461,30 @@ Task<Result<std::optional<std::string>>> RestoreRecord::StartTargetCheck() {
   co_return std::optional(std::move(min_name));
 }
 
+bool RestoreRecord::IsEarlierRestart(const StoredRun& stored) const {
+  return stored.name != run_name_ && stored.run.restarts() && stored.run.part_count() > 0 &&
+         HaveSameState(stored.run, run_);
+}
+
 const pb::RestoreRun* RestoreRecord::FindEarlierRestart() const {
-  const auto stored = std::ranges::find_if(runs_, [&](const StoredRun& other) {
-    return other.name != run_name_ && other.run.restarts() && other.run.part_count() > 0 &&
-           HaveSameState(other.run, run_);
-  });
+  const auto stored = std::ranges::find_if(
+      runs_, [this](const StoredRun& other) { return IsEarlierRestart(other); });
   return stored == runs_.end() ? nullptr : &stored->run;
+}
+
+std::vector<uint64_t> RestoreRecord::FindRestartedPrefixes() const {
+  std::vector<uint64_t> prefix_digests;
+  for (const StoredRun& stored : runs_) {
+    if (IsEarlierRestart(stored)) {
+      prefix_digests.push_back(stored.run.prefix_digest());
+    }
+  }
+  return prefix_digests;
+}
+
+std::string RestoreRecord::GetImportNoticeVersion() const {
+  const auto entry = versions_.find(guard_name_ + kImportNoticeSuffix);
+  return entry == versions_.end() ? "" : entry->second;
 }
 
 bool RestoreRecord::MayShareSequences(const pb::RestoreRun& run) const {

@@ -20,6 +20,7 @@
 namespace deed {
 
 class NodeCore;
+struct ShardDrops;
 
 // Its parts have no files. Their attributes are the records.
 inline constexpr const char* kRestoreNamespace = ".deed-restore";
@@ -29,6 +30,17 @@ std::string GetPoolIdBytes(const NodeCore& core);
 
 // Returns the `before` or the `time_ms` of `request` as text, which is empty for a revision.
 std::string FormatSelector(const RestoreRequest& request);
+
+// `drops` are those of kRestoreNamespace. The result changes when a repair discards its records.
+uint64_t GetRestoreRecordGeneration(const ShardDrops& drops);
+// Returns the prefix of the names of all parts of the record of `target_namespace`.
+std::string GetRestoreGuardName(const std::string& pool_id_bytes, uint64_t generation,
+                                const std::string& target_namespace);
+// `part` must have its attributes. Any other part of a record than a run gives an empty run.
+Result<pb::RestoreRun> ParseRestoreRun(const PartInfo& part);
+// S151: returns the transaction after which each restart that has not stored its offset compares
+// its sequences again.
+std::vector<Mutation> CreateImportNotice(const std::string& guard_name);
 
 // The record of a target consists of one run for each call, and of a guard, which changes whenever
 // a call registers its run. Each transaction of a restore extends its own run, and requires the
@@ -95,6 +107,10 @@ class RestoreRecord {
   // Returns the latest other restart of this state that has processed a part, or null. It is valid
   // until the next Load.
   const pb::RestoreRun* FindEarlierRestart() const;
+  // Returns the `prefix_digest` of each other restart of this state that has processed a part.
+  std::vector<uint64_t> FindRestartedPrefixes() const;
+  // Changes with each commit of CreateImportNotice.
+  std::string GetImportNoticeVersion() const;
   // Returns the restarts that have processed a part of another table than this run's and the
   // target. Returns none if this run restores the target's own state.
   std::vector<pb::RestoreRun> FindRestartsOfOtherTables() const;
@@ -130,6 +146,7 @@ class RestoreRecord {
   // none. Such an undo shares no row with that of another drop, and does not check the target.
   std::set<std::string> GetOwnGuardNames() const;
   Task<Status> LoadParts();
+  bool IsEarlierRestart(const StoredRun& stored) const;
   // Returns true if both runs are restarts whose sequences may be equal.
   bool MayShareSequences(const pb::RestoreRun& run) const;
   // Returns true if `run` may bind the rows of this run's parts under other names.

@@ -7,8 +7,9 @@
 
 #include "base/names.h"
 #include "catalog/sequence_reservation.h"
+#include "deed/limits.h"
 #include "routing/writes/operation_validation.h"
-#include "service/sequence_offsets.h"
+#include "service/import_claims.h"
 
 namespace deed {
 
@@ -19,6 +20,34 @@ uint64_t GetMaxSourceSequence(const pb::RestoreRun& run) {
   }
   // The revision may be from the caller, and the listing of a prefix does not check all shards.
   return std::min(max_index, kMaxHttpSequence);
+}
+
+SequenceRange GetSequenceRange(const pb::RestoreRun& run) {
+  return {run.sequence_offset(), run.sequence_offset() + GetMaxSourceSequence(run)};
+}
+
+bool MayBindSequences(const pb::RestoreRun& run, const ShardDrops& drops) {
+  return !run.is_finished() && !HasDropOfAllNames(drops, run.start_fence());
+}
+
+Task<Result<std::vector<SequenceRange>>> ListImportRanges(Runtime& runtime, NodeCore& core,
+                                                          const RestoreRequest& request,
+                                                          const ShardDrops& drops) {
+  const std::string prefix = GetImportClaimPrefix(request.to_namespace);
+  const uint64_t drop_index = FindLastFullDropIndex(drops);
+  PartIterator markers(runtime, core, GetImportMarkerNamespace(request.to_namespace),
+                       {.prefix = prefix, .limit = kMaxListLimit}, request.timeout);
+  std::vector<SequenceRange> ranges;
+  while (markers.has_more_pages()) {
+    DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await markers.TakePage());
+    for (const PartInfo& marker : page) {
+      const std::optional<ImportClaim> claim = ParseImportClaim(marker.name.substr(prefix.size()));
+      if (claim && claim->index >= drop_index) {
+        ranges.push_back(claim->range);
+      }
+    }
+  }
+  co_return ranges;
 }
 
 Task<Status> ReserveSequences(NodeCore& core, const RestoreRequest& request,
@@ -64,31 +93,43 @@ Task<Result<uint64_t>> FindSequenceOffset(const RestoreRequest& request, PartIte
   std::vector<uint64_t> assigned_sequences;
   const std::hash<std::string> hash_name;
   std::vector<std::pair<uint64_t, size_t>> used;  // Each sequence, and the hash of its name.
+  const auto is_restarted = [&](const PartInfo& part) {
+    return std::ranges::any_of(others.restarted_prefixes, [&](uint64_t prefix_digest) {
+      return HasPrefixWithDigest(part.name, prefix_digest);
+    });
+  };
+  const SequenceRange earlier_range =
+      earlier_restart == nullptr ? SequenceRange() : GetSequenceRange(*earlier_restart);
+  uint64_t max_restarted_sequence = 0;  // Of the parts of earlier restarts, and of their merges.
   while (target.has_more_pages()) {
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await target.TakePage());
     for (const PartInfo& part : page) {
       used.emplace_back(part.sequence, hash_name(part.name));
       if (HasAssignedSequence(part)) {
         assigned_sequences.push_back(part.sequence);
+      } else if (part.sequence > std::max(max_restarted_sequence, earlier_range.offset) &&
+                 part.sequence <= earlier_range.max_sequence && is_restarted(part)) {
+        max_restarted_sequence = part.sequence;
       }
     }
   }
   std::ranges::sort(used);
   std::ranges::sort(assigned_sequences);
-  uint64_t offset = 0;
-  if (earlier_restart != nullptr) {
-    const uint64_t earlier_offset = earlier_restart->sequence_offset();
-    const auto entry = std::ranges::upper_bound(used, std::pair(earlier_offset, SIZE_MAX));
-    if (entry != used.end() &&
-        entry->first <= earlier_offset + GetMaxSourceSequence(*earlier_restart)) {
-      offset = earlier_offset;
-    }
-  }
+  const auto entry = std::ranges::upper_bound(used, std::pair(earlier_range.offset, SIZE_MAX));
+  const bool has_earlier_sequence =
+      entry != used.end() && entry->first <= earlier_range.max_sequence;
+  const uint64_t offset = has_earlier_sequence ? earlier_range.offset : 0;
+  const auto is_selected = [&](const PartInfo& part) {
+    return part.name.starts_with(request.prefix) && part.name > request.start_after;
+  };
+  const auto must_precede_restarted_part = [&](const PartInfo& part) {
+    const uint64_t sequence = part.sequence + offset;
+    return sequence < max_restarted_sequence && is_selected(part) && !is_restarted(part) &&
+           !std::ranges::binary_search(used, std::pair(sequence, hash_name(part.name)));
+  };
   const auto is_repeated = [&](const PartInfo& part) {
     const uint64_t sequence = part.sequence + offset;
-    const bool is_selected =
-        part.name.starts_with(request.prefix) && part.name > request.start_after;
-    if (!is_selected && !std::ranges::binary_search(assigned_sequences, sequence)) {
+    if (!is_selected(part) && !std::ranges::binary_search(assigned_sequences, sequence)) {
       return false;
     }
     const auto entries =
@@ -99,15 +140,24 @@ Task<Result<uint64_t>> FindSequenceOffset(const RestoreRequest& request, PartIte
   uint64_t max_used_sequence =
       std::max({used.empty() ? 0 : used.back().first, others.target_index, max_sequence});
   bool needs_offset = false;
-  for (const pb::RestoreRun& run : others.unfinished_restarts) {
-    const uint64_t run_end = run.sequence_offset() + GetMaxSourceSequence(run);
-    needs_offset =
-        needs_offset || (run.sequence_offset() < offset + max_sequence && offset < run_end);
-    max_used_sequence = std::max(max_used_sequence, run_end);
+  for (const SequenceRange& range : others.claimed_ranges) {
+    needs_offset = needs_offset || range.Overlaps({offset, offset + max_sequence});
+    max_used_sequence = std::max(max_used_sequence, range.max_sequence);
   }
-  while (!needs_offset && !used.empty() && source.has_more_pages()) {
+  bool is_offset_fixed = false;
+  while ((!needs_offset || max_restarted_sequence > 0) && !used.empty() &&
+         source.has_more_pages()) {
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await source.TakePage());
-    needs_offset = std::ranges::any_of(page, is_repeated);
+    needs_offset = needs_offset || std::ranges::any_of(page, is_repeated);
+    is_offset_fixed = is_offset_fixed || std::ranges::any_of(page, must_precede_restarted_part);
+  }
+  if (needs_offset && is_offset_fixed) {
+    co_return MakeError(StatusCode::kPreconditionFailed,
+                        "the parts of another prefix of this state have the sequence offset {} in "
+                        "namespace {}, with which these parts may repeat a sequence, and another "
+                        "offset would change their order; restore into an empty namespace, or "
+                        "remove those parts and restore all prefixes in one call",
+                        offset, QuoteText(request.to_namespace));
   }
   co_return needs_offset ? GetOffsetAbove(max_used_sequence) : offset;
 }

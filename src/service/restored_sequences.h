@@ -7,11 +7,22 @@
 #include "deed/view.h"
 #include "format/restore.pb.h"
 #include "service/part_iterator.h"
+#include "service/sequence_offsets.h"
 
 namespace deed {
 
 // Returns an upper bound of the sequences in the state of `run`.
 uint64_t GetMaxSourceSequence(const pb::RestoreRun& run);
+
+SequenceRange GetSequenceRange(const pb::RestoreRun& run);
+// Returns false if `run` is finished, or if one of `drops`, those of its target, has ended it.
+bool MayBindSequences(const pb::RestoreRun& run, const ShardDrops& drops);
+
+// Returns the ranges that imports have claimed in the target of `request` since the last drop of
+// all names in `drops`. A later listing has the parts of the imports that have released theirs.
+Task<Result<std::vector<SequenceRange>>> ListImportRanges(Runtime& runtime, NodeCore& core,
+                                                          const RestoreRequest& request,
+                                                          const ShardDrops& drops);
 
 // Lets the target of `request` assign only sequences above `max_sequence`. A later listing has each
 // part that it has given a lower one.
@@ -24,15 +35,18 @@ Task<Status> CheckAbsentSequences(const RestoreRequest& request, PartIterator so
 
 struct OtherSequences {
   const pb::RestoreRun* earlier_restart = nullptr;  // Of the same state.
-  // Of other tables. They may still bind any sequence in their ranges.
-  std::vector<pb::RestoreRun> unfinished_restarts = {};
+  // The prefix digests of all earlier restarts of the state, unless it is the target's own.
+  std::vector<uint64_t> restarted_prefixes = {};
+  // Of the unfinished imports, and of the unfinished restarts of other tables.
+  std::vector<SequenceRange> claimed_ranges = {};
   uint64_t target_index = 0;  // The version index of the target at some time during the request.
 };
 
 // Returns the offset of the earlier restart if `target` has a sequence in its range, and otherwise
 // 0. If a part of `source` would then get the sequence of another name in `target`, or may get one
-// of an unfinished restart, returns an offset that lifts all sequences of `source` above those.
-// `source` may have more names than `request` selects. `max_sequence` bounds its sequences.
+// of a claimed range, returns an offset that lifts all sequences of `source` above those. Fails
+// with kPreconditionFailed if that would reorder the parts of a restarted prefix and of a further
+// one. `source` may have more names than `request` selects. `max_sequence` bounds its sequences.
 Task<Result<uint64_t>> FindSequenceOffset(const RestoreRequest& request, PartIterator source,
                                           uint64_t max_sequence, PartIterator target,
                                           OtherSequences others);

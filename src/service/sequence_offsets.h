@@ -1,6 +1,7 @@
 // The rules for the sequence offset that restores and imports have in common (S151).
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "catalog/drop_history.h"
@@ -12,6 +13,16 @@ namespace deed {
 // Each offset is a multiple of it, so the runs of a copy that start beside writers compute the same
 // one, or get disjoint ranges.
 inline constexpr uint64_t kSequenceOffsetUnit = uint64_t{1} << 32;
+
+// The sequences that an unfinished copy may still bind.
+struct SequenceRange {
+  bool Overlaps(const SequenceRange& other) const {
+    return offset < other.max_sequence && other.offset < max_sequence;
+  }
+
+  uint64_t offset = 0;  // The sequences are above it.
+  uint64_t max_sequence = 0;
+};
 
 // Leaves a gap for the writers of the target, until the first transaction of the copy.
 inline uint64_t GetOffsetAbove(uint64_t max_used_sequence) {
@@ -36,6 +47,19 @@ inline bool HasDropOfAllNames(const ShardDrops& drops, const pb::DropFence& fenc
     }
   }
   return false;
+}
+
+// Returns 0 if the namespace has had no drop of all names.
+inline uint64_t FindLastFullDropIndex(const ShardDrops& drops) {
+  uint64_t index = 0;
+  for (const pb::DropHistory& history : drops.histories) {
+    for (int entry = 0; entry < history.indexes_size(); ++entry) {
+      index = GetNameSize(history.prefix_digests(entry)) == 0
+                  ? std::max(index, history.indexes(entry))
+                  : index;
+    }
+  }
+  return index;
 }
 
 }  // namespace deed

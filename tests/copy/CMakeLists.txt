@@ -1,1 +1,1 @@
-deed_add_test(copy deed_copy deed_sim_world)
+deed_add_test(copy deed_copy deed_sim_backup)

@@ -1,5 +1,7 @@
 """A restore, a backup and the import of an export keep the sequences of their source."""
 
+import hashlib
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -262,6 +264,135 @@ def test_imports_of_all_prefixes_add_one_offset(cluster, namespace, tmp_path):
         )
     sequences = list_sequences(cluster, target)
     assert sequences["own"] < sequences["a"] == sequences["b"] - 999
+
+
+def export_prefixes(cluster, namespace, tmp_path, sequences):
+    """Returns the directory of an export for each name."""
+    publish_with_sequences(cluster, namespace, sequences)
+    for name in sequences:
+        cluster.run_deed("export", namespace, tmp_path / name, "--prefix", name)
+    return [tmp_path / name for name in sequences]
+
+
+@pytest.mark.parametrize("has_one_export", [False, True])
+def test_later_prefix_is_not_reordered(cluster, namespace, tmp_path, has_one_export):
+    target = namespace + ".copy"
+    exports = export_prefixes(cluster, namespace, tmp_path, {"old": 1000, "new": 2000})
+    if has_one_export:
+        cluster.run_deed("export", namespace, tmp_path / "all")
+    old, new = (
+        (tmp_path / "all", "--prefix", path.name) if has_one_export else (path,) for path in exports
+    )
+    publish_with_sequences(cluster, target, {"own": 1000})
+    cluster.run_deed("import", target, *new, "--first-import")
+    assert b"--allow-reorder" in cluster.run_deed("import", target, *old, exit_code=1).stderr
+    assert list_sequences(cluster, target) == {"own": 1000, "new": 2000}
+    cluster.run_deed("import", target, *old, "--allow-reorder")
+    assert list_sequences(cluster, target)["old"] > 2000
+
+
+def test_later_export_adds_the_offset_of_its_table(cluster, namespace, tmp_path):
+    target = namespace + ".copy"
+    old, new = export_prefixes(cluster, namespace, tmp_path, {"old": 1000, "new": 2000})
+    publish_with_sequences(cluster, target, {"own": 1000})
+    for export in (old, new):
+        cluster.run_deed("import", target, export, "--first-import")
+    sequences = list_sequences(cluster, target)
+    assert sequences["own"] < sequences["old"] == sequences["new"] - 1000
+    cluster.run_deed("drop", target)
+    cluster.run_deed("import", target, old, "--if-removed", "import")
+    assert list_sequences(cluster, target) == {"old": 1000}
+
+
+def test_export_with_only_later_parts_gets_a_new_offset(cluster, namespace, tmp_path):
+    target = namespace + ".copy"
+    a, b, c = export_prefixes(cluster, namespace, tmp_path, {"a": 1000, "b": 2000, "c": 3000})
+    publish_with_sequences(cluster, target, {"own": 3000})
+    for export in (b, c):
+        cluster.run_deed("import", target, export, "--first-import")
+    assert b"--allow-reorder" in cluster.run_deed("import", target, a, exit_code=1).stderr
+    sequences = list_sequences(cluster, target)
+    assert sorted(sequences, key=sequences.get) == ["b", "own", "c"]
+
+
+@pytest.mark.parametrize("has_own_part", [False, True])
+@pytest.mark.parametrize("command", ["rename-namespace", "exchange-namespaces"])
+def test_offset_follows_a_transferred_table(cluster, namespace, tmp_path, command, has_own_part):
+    first, second = namespace + ".first", namespace + ".second"
+    source = {f"p{index}": index for index in range(1, 17)}
+    publish_with_sequences(cluster, namespace, source)
+    shares = export_to_separate_disks(cluster, namespace, tmp_path)
+    if has_own_part:
+        publish_with_sequences(cluster, first, {"own": 1})
+    if command == "exchange-namespaces":  # The other table has its own offset for this source.
+        publish_with_sequences(cluster, second, {"own": 1 << 34})
+        cluster.run_deed("import", second, *shares[0], "--first-import")
+    cluster.run_deed("import", first, *shares[0], "--first-import")
+    cluster.run_deed(command, first, second)
+    cluster.run_deed("import", second, *shares[1], "--first-import")
+    sequences = list_sequences(cluster, second)
+    (offset,) = {sequences[name] - sequence for name, sequence in source.items()}
+    assert (offset > 0) == has_own_part
+
+
+def store_claim(cluster, target, max_sequence):
+    """Returns the name of a claim for another table, as an interrupted import leaves it."""
+    prefix = hashlib.sha256(target.encode()).hexdigest()[:32]
+    name = f"{prefix}/claim-1-1-0-0-{max_sequence}"
+    put = {"type": "put", "namespace": "~deed-import", "name": name, "empty": True}
+    cluster.nodes[0].commit(put).expect(200)
+    return name
+
+
+def test_claim_of_another_table_does_not_move_a_later_share(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory")
+    source = {f"p{index}": index for index in range(1, 17)}
+    publish_with_sequences(cluster, "source", source)
+    cluster.run_deed("export", "source", tmp_path / "export")
+    arguments = ("import", "t", tmp_path / "export", "--share")
+    cluster.run_deed(*arguments, "1/2")
+    expected, claim_name = list_sequences(cluster, "t"), store_claim(cluster, "t", 16)
+    result = cluster.run_deed(*arguments, "2/2", "--timeout", 2, exit_code=1)
+    assert b"an unfinished import" in result.stderr
+    assert list_sequences(cluster, "t") == expected
+    cluster.run_deed("rm", "~deed-import", claim_name)
+    cluster.run_deed(*arguments, "2/2")
+    assert list_sequences(cluster, "t") == source
+
+
+def test_restart_avoids_the_claim_of_an_import(start_cluster):
+    cluster = start_cluster(1, "--in-memory")
+    publish_with_sequences(cluster, "source", {"p": 1000})
+    revision = run_json(cluster, "view", "open", "source")["revision"]
+    store_claim(cluster, "t", 2000)
+    cluster.run_deed("restore", "source", "--revision", revision, "--to", "t", "--restart")
+    assert list_sequences(cluster, "t")["p"] > 2000
+
+
+def test_concurrent_exports_without_pool_ids_repeat_no_sequence(start_cluster, tmp_path):
+    """Version 0.5 has exported two tables of one name from two pools."""
+    cluster = start_cluster(1, "--in-memory", "--latency", "s3")
+    for number, prefix in enumerate("ab"):
+        values = range(1, 21)[:: 1 - 2 * number]
+        sequences = {f"{prefix}{index:02}": value for index, value in enumerate(values)}
+        publish_with_sequences(cluster, prefix, sequences)
+        cluster.run_deed("export", prefix, tmp_path / prefix)
+        path = tmp_path / prefix / ".deed/export.json"
+        settings = json.loads(path.read_text()) | {"namespace": "events"}
+        del settings["checksum"], settings["pool_id"]
+        path.write_text(json.dumps(settings))
+
+    def import_export(prefix):
+        arguments = ("import", "t", tmp_path / prefix, "--concurrency", 2)
+        result = cluster.run_deed(*arguments, exit_code=None)
+        if result.returncode != 0:
+            assert b"--allow-reorder" in result.stderr
+            assert not list_sequences(cluster, "t", "--prefix", prefix)
+            cluster.run_deed(*arguments, "--allow-reorder")
+
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(import_export, "ab"))
+    assert len(set(list_sequences(cluster, "t").values())) == 40
 
 
 def test_import_of_a_prefix_ignores_the_merges_of_other_prefixes(cluster, namespace, tmp_path):

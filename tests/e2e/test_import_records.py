@@ -107,6 +107,49 @@ def test_undo_after_a_restart_ends_the_record(cluster, namespace, tmp_path):
     assert cluster.nodes[0].list_names(namespace) == ["merged"]
 
 
+@pytest.mark.parametrize("change", ["exchange", "undo"])
+@pytest.mark.parametrize("restarted_name", ["p0", "other"])
+def test_restart_does_not_apply_to_returned_parts(
+    cluster, namespace, tmp_path, change, restarted_name
+):
+    node, saved = cluster.nodes[0], f"{namespace}.saved"
+    source = create_source(tmp_path / "source", "p0", "p1", "p2")
+    run_json(cluster, "import", namespace, source)
+    merge_parts(node, namespace, "p1", "p2")
+    if change == "exchange":
+        cluster.run_deed("rename-namespace", namespace, saved)
+    else:
+        operation_id = run_json(cluster, "drop", namespace)["operation_id"]
+    restarted = source if restarted_name == "p0" else create_source(tmp_path / "other", "other")
+    run_json(cluster, "import", namespace, restarted, "--restart", "--prefix", restarted_name)
+    cluster.run_deed("rm", namespace, restarted_name)
+    if change == "exchange":
+        cluster.run_deed("exchange-namespaces", namespace, saved)
+    else:
+        cluster.run_deed("restore", namespace, "--before", operation_id, "--to", namespace)
+    write_directory(source / "q", {"f": b"1"})
+    arguments = ("import", namespace, source)
+    for policy in ("fail", "skip", "import-once"):
+        options = ("--if-removed", policy, *["--first-import"] * (policy == "fail"))
+        assert b"may have returned" in cluster.run_deed(*arguments, *options, exit_code=1).stderr
+        assert node.list_names(namespace) == ["merged", "p0", "q"]
+    run_json(cluster, *arguments, "--prefix", "p1", "--if-removed", "import")
+    assert node.list_names(namespace) == ["merged", "p0", "p1", "q"]
+    cluster.run_deed("drop", namespace)
+    run_json(cluster, *arguments, "--restart", "--prefix", "q")
+    run_json(cluster, *arguments, "--first-import")
+    assert node.list_names(namespace) == ["p0", "p1", "p2", "q"]
+
+
+def test_forced_import_marks_its_parts(cluster, namespace, tmp_path):
+    publish_parts(cluster.nodes[0], namespace, {"own": {}})
+    arguments = ("import", namespace, create_source(tmp_path / "source", "p1", "p2"))
+    run_json(cluster, *arguments, "--if-removed", "import")
+    merge_parts(cluster.nodes[0], namespace, "p1", "p2")
+    run_json(cluster, *arguments, "--if-removed", "skip", "--first-import")
+    assert cluster.nodes[0].list_names(namespace) == ["merged", "own"]
+
+
 def test_first_import_keeps_the_markers_of_merged_parts(cluster, namespace, tmp_path):
     run_json(cluster, "import", namespace, create_source(tmp_path / "old", "p1", "p2"))
     merge_parts(cluster.nodes[0], namespace, "p1", "p2")

@@ -278,6 +278,30 @@ TEST_P(RestoredSequenceTest, TheRepetitionOfAnInterruptedRestartAddsItsOffset) {
   }
 }
 
+TEST_P(RestoredSequenceTest, TheRestartOfALaterPrefixKeepsTheOrderOrFails) {
+  InsertPart("target", "own", 1'000'000'000);
+  InsertPart("source", "old", 1'000'000'000);
+  InsertPart("source", "new", 1'000'001'000);
+  RestoreRequest request = CreateRequest("source", "target");
+  request.keeps_existing = request.restarts = true;
+  request.prefix = "new";
+  RestoreTable(request);
+  const auto expected = ListSequences("target");
+  for (const char* prefix : {"old", ""}) {
+    request.prefix = prefix;
+    request.call_id = node_->core().CreateOperationId();
+    const Result<RestoreProgress> progress = node_->Run(RestoreParts(
+        node_->runtime(), node_->core(), {}, request, kNoDeadline, SourceAccess::kWrite));
+    EXPECT_EQ(progress.code(), StatusCode::kPreconditionFailed);
+    EXPECT_EQ(ListSequences("target"), expected);
+  }
+  ASSERT_THAT(Commit(*node_, {{Remove{"target", "new"}}}), IsCommitted());
+  RestoreTable(request);
+  const auto sequences = ListSequences("target");
+  EXPECT_LT(sequences.at("own"), sequences.at("old"));
+  EXPECT_EQ(sequences.at("old") + 1000, sequences.at("new"));
+}
+
 TEST_P(RestoredSequenceTest, ARestartIntoAnEmptiedTargetAddsNoEarlierOffset) {
   FillSource(InsertPart("target", "own", 1'000'000'000));
   RestoreRequest request = CreateRequest("source", "target");

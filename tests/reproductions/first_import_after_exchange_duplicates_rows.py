@@ -4,10 +4,10 @@
 A table is imported and merged, and is renamed to `saved`. A new attempt imports the first prefix
 with --restart, and is abandoned: an exchange brings the saved table back. The operator then
 imports a new part of the source with `--first-import --if-removed skip`. With --control, there is
-no attempt with --restart.
+no attempt with --restart. The import may refuse the merged names, but must bind the new part.
 """
 
-from _backup import IS_CONTROL, OperatorDeployment, commit_mutations, run_main
+from _backup import IS_CONTROL, OperatorDeployment, check_setup, commit_mutations, run_main
 from _backups_helpers import (
     create_empty_put,
     create_source_directory,
@@ -35,6 +35,10 @@ def main():
         create_source_directory(deployment, "source", ["c1"])
         options = ("--first-import", "--if-removed", "skip")
         result = deployment.run_command("import", "table", source, *options)
+        check_setup("c1" in list_names(deployment, "table"), "the new part is absent")
+        if result.returncode != 0:
+            check_setup("--prefix" in result.stderr, "the refusal does not name --prefix")
+            deployment.run_json("import", "table", source, *options, "--prefix", "c")
         report_merged_sources(result, list_names(deployment, "table"), "merged", SOURCE_NAMES)
 
 

@@ -112,6 +112,8 @@ void AddImportCommand(Program& program) {
                    "The namespace has parts, but no import has written to it");
   command.add_flag("--restart", arguments->options.restarts,
                    "If the namespace is empty, forget the earlier imports of the source's names");
+  command.add_flag("--allow-reorder", arguments->options.allows_reorder,
+                   "Accept another sequence offset than that of earlier imports from the table");
   command.add_flag("--skip-md5", arguments->skips_md5, "Do not compare objects with their ETags");
   AddTextOption(command, "--source-endpoint", arguments->source.endpoint, "URL",
                 "Store of the source (default: that of the pool)");
