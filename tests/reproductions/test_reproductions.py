@@ -19,6 +19,7 @@ import pytest
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parent.parent
 TIMEOUT_S = 600
+MAX_CONTROL_RUN_COUNT = 3
 
 KNOWN_BUGS = tomllib.loads((DIRECTORY / "known_bugs.toml").read_text())
 OPEN_BUGS = {name: title for title, names in KNOWN_BUGS["open"].items() for name in names}
@@ -45,10 +46,10 @@ def create_parameter(name):
     return pytest.param(name, marks=marks)
 
 
-def run_script(name, log_path):
+def run_script(name, log_path, *options):
     with log_path.open("wb") as log_file:
         process = subprocess.Popen(
-            [sys.executable, DIRECTORY / f"{name}.py"],
+            [sys.executable, DIRECTORY / f"{name}.py", *options],
             cwd=REPOSITORY,
             stdin=subprocess.DEVNULL,
             stdout=log_file,
@@ -72,8 +73,11 @@ def test_product_behaves(name, tmp_path):
     findings = [line for line in output.splitlines() if line.startswith("FINDING: ")]
     if exit_code == 1 and findings:
         raise BugShownError(findings[-1])
-    if exit_code == 2 and name in OPEN_BUGS:  # The trigger depends on timing, and did not occur.
-        pytest.skip(output[-500:])
+    # A trigger that depends on timing may not occur. A broken set-up also fails each control run.
+    if exit_code == 2 and name in OPEN_BUGS:
+        for _ in range(MAX_CONTROL_RUN_COUNT):
+            if run_script(name, tmp_path / "control_log", "--control") != 2:
+                pytest.skip(output[-500:])
     assert exit_code == 0, output
 
 
