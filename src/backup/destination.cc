@@ -389,6 +389,13 @@ Task<Status> Destination::RemoveAssembledStates() const {
                            co_await pool_.ListNamespaces(kAssemblyPrefix));
   for (const std::string& name : assembly_names) {
     DEED_CO_RETURN_IF_ERROR(co_await ClearAssembly(name));
+    // A transfer leaves the properties of its table here. A split assembly must keep its delimiter.
+    DEED_CO_ASSIGN_OR_RETURN(auto stored, co_await pool_.FindProperties(name));
+    if (stored && !std::exchange(stored->properties.attributes, {}).empty()) {
+      const SetProperties set{
+          .namespace_name = name, .properties = stored->properties, .overwrite = true};
+      DEED_CO_RETURN_IF_ERROR(co_await CommitFenced({set}));
+    }
   }
   co_return Status();
 }

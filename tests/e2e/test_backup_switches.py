@@ -79,6 +79,25 @@ def test_update_exceeds_the_snapshot_memory_of_its_leader(source, backup):
         node.publish("t", "after_recovery", {}).expect(200)  # The emptied table is not deleted.
 
 
+def test_exchange_leaves_no_attributes_in_the_assembly(source, backup):
+    writer = source.nodes[0]
+    attributes = {"schema": "confidential"}
+    set_properties = {"type": "set_properties", "namespace": "t", "attributes": attributes}
+    writer.commit(set_properties).expect(200)
+    run_json(source, *backup.command)
+    put = {"type": "put", "namespace": "t", "empty": True}
+    for batch in range(10):
+        put["attributes"] = {"columns": os.urandom(7500).hex()}
+        writer.commit(*(put | {"name": f"{batch}_{row}"} for row in range(250))).expect(200)
+    with run_backup_node(backup, "small", "--memory-limit", "256MiB") as node:
+        lead_table(node)
+        run_json(source, *backup.command)
+    names = run_json(backup, "ls")["namespaces"]
+    (assembly_name,) = (name for name in names if name.startswith(".deed-backup/"))
+    assert run_json(backup, "properties", assembly_name)["attributes"] == {}
+    assert run_json(backup, "properties", "t")["attributes"] == attributes
+
+
 @pytest.mark.parametrize(("large_count", "small_count"), [(9, 0), (9, 1500), (11, 0)])
 def test_clones_exceed_the_memory_of_their_leader(source, backup, large_count, small_count):
     """The update has one transaction, several, or an assembled state."""
