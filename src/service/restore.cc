@@ -177,6 +177,8 @@ class Restorer {
     DEED_CO_ASSIGN_OR_RETURN(report_, co_await FindPoint());
     DEED_CO_RETURN_IF_ERROR(co_await successors_.Open(report_.revision));
     DEED_CO_RETURN_IF_ERROR(co_await SelectRun());
+    DEED_CO_RETURN_IF_ERROR(co_await CheckMaxSourceSequence(
+        core_, request_, GetMaxSourceSequence(record_.run()), GetDeadline()));
     DEED_CO_RETURN_IF_ERROR(co_await CheckLegacyContinuation());
     co_return co_await ClaimCallId();
   }

@@ -18,8 +18,24 @@ uint64_t GetMaxSourceSequence(const pb::RestoreRun& run) {
   for (const pb::RevisionToken::Shard& shard : run.revision().shards()) {
     max_index = std::max(max_index, shard.position().index());
   }
-  // The revision may be from the caller, and the listing of a prefix does not check all shards.
-  return std::min(max_index, kMaxHttpSequence);
+  return std::min(max_index, kMaxCopiedSequence);
+}
+
+Task<Status> CheckMaxSourceSequence(NodeCore& core, const RestoreRequest& request,
+                                    uint64_t max_sequence, TimePoint deadline) {
+  if (max_sequence <= kMaxHttpSequence) {  // Any writer of the target may state such a sequence.
+    co_return Status();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const ShardDrops source,
+                           co_await core.ReadDrops(request.namespace_name, deadline));
+  const uint64_t source_index = std::ranges::max(source.fence.indexes());
+  // A revision that includes an unresolved transaction is ahead of the stored positions (S42).
+  if (max_sequence > source_index + kSequenceOffsetUnit) {
+    co_return MakeError(StatusCode::kInvalidArgument,
+                        "revision has the position {}, but namespace {} has reached only {}",
+                        max_sequence, QuoteText(request.namespace_name), source_index);
+  }
+  co_return Status();
 }
 
 SequenceRange GetSequenceRange(const pb::RestoreRun& run) {

@@ -13,6 +13,10 @@ namespace deed {
 
 // Returns an upper bound of the sequences in the state of `run`.
 uint64_t GetMaxSourceSequence(const pb::RestoreRun& run);
+// Fails with kInvalidArgument if that bound would raise the target's sequences without a reason.
+// The revision may be from the caller, and the listing of a prefix does not check all shards.
+Task<Status> CheckMaxSourceSequence(NodeCore& core, const RestoreRequest& request,
+                                    uint64_t max_sequence, TimePoint deadline);
 
 SequenceRange GetSequenceRange(const pb::RestoreRun& run);
 // Returns false if `run` is finished, or if one of `drops`, those of its target, has ended it.

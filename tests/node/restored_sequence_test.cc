@@ -3,7 +3,10 @@
 #include <ranges>
 #include <set>
 
+#include "catalog/token_codec.h"
+#include "deed/limits.h"
 #include "service/restore.h"
+#include "service/restore_record.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -123,6 +126,32 @@ TEST_P(RestoredSequenceTest, AWriteDuringARestoreFollowsAllRestoredParts) {
   for (const char* name : {"a", "b", "c", "d"}) {
     EXPECT_GT(InsertPart("target", name), max_sequence);
   }
+}
+
+TEST_P(RestoredSequenceTest, AWriteDuringARestoreFollowsTheLargestStatedSequence) {
+  FillSource(kMaxSequence - (kPartCount - 1) * uint64_t{1'000'000}, /*step=*/1'000'000);
+  RestoreRequest request = CreateRequest("source", "target");
+  request.keeps_existing = true;
+  ASSERT_TRUE(RestoreBatch(request));
+  for (const char* name : {"a", "b", "c", "d"}) {
+    EXPECT_GT(InsertPart("target", name), kMaxSequence);
+  }
+  RestoreTable(request);
+  EXPECT_EQ(ListSequences("target").size(), kPartCount + 4);
+}
+
+TEST_P(RestoredSequenceTest, ARevisionFarAheadOfItsSourceRaisesNoSequence) {
+  FillSource(1000);
+  RestoreRequest request = CreateRequest("source", "target");
+  const std::string pool_id = GetPoolIdBytes(node_->core());
+  const TokenCodec codec(pool_id, "source");
+  pb::RevisionToken revision = *codec.DecodeRevision("revision", request.revision);
+  revision.mutable_shards(0)->mutable_position()->set_index(kMaxSequence);
+  request.revision = codec.EncodeRevision(revision);
+  const Result<RestoreProgress> progress = node_->Run(RestoreParts(
+      node_->runtime(), node_->core(), {}, request, kNoDeadline, SourceAccess::kWrite));
+  EXPECT_THAT(progress.status().message(), ::testing::HasSubstr("has reached only"));
+  EXPECT_LT(InsertPart("target", "own"), 1'000'000'000);
 }
 
 TEST_P(RestoredSequenceTest, AWriteAtTheStartOfARestoreRepeatsNoSequence) {
