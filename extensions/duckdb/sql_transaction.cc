@@ -18,6 +18,7 @@ namespace {
 
 // For each table. The limit of a commit is 128 MiB, for up to 16 tables.
 constexpr uint64_t kMaxSmallPartTotalBytes = uint64_t{4} << 20;
+constexpr char kCheckedPartPrefix[] = "checked/";  // Such names exist only within a transaction.
 
 void CheckOutcome(const deed::Outcome& outcome, const std::string& database_name) {
   if (outcome.kind == deed::OutcomeKind::kRefused) {
@@ -151,6 +152,10 @@ void SqlTransaction::AlterTable(const TableEntry& entry, TableDefinition definit
   const std::lock_guard lock(mutex_);
   TableState& state = BeginModification(entry);
   RequireIdentity(state);
+  state.is_altered = true;
+  if (state.committed_parts) {
+    PauseMerges(entry);
+  }
   mutations_.emplace_back(
       CreateIdentityPut(entry.namespace_name(), definition, /*is_new_table=*/false));
   mutations_.emplace_back(
@@ -204,11 +209,30 @@ void SqlTransaction::RequireSameRows(const TableEntry& entry) {
       mutations_.emplace_back(part->CreateRemoval(entry.namespace_name()));
     }
   }
-  // No server id starts with a new name, so this requires that no other data part exists. The undo
-  // of the deletion still has all parts, since it keeps the state before the whole transaction.
-  mutations_.emplace_back(deed::Drop{.namespace_name = entry.namespace_name(),
+  // The undo of the deletion still has all parts, since it keeps the state before the whole
+  // transaction.
+  RequireNoDataParts(entry.namespace_name());
+}
+
+void SqlTransaction::RequireNoDataParts(const std::string& namespace_name) {
+  // No server id starts with a new name, so any part refuses this drop.
+  mutations_.emplace_back(deed::Drop{.namespace_name = namespace_name,
                                      .prefix = kDataPartPrefix,
                                      .if_owner_prefix = pool_.CreateUniqueName()});
+}
+
+void SqlTransaction::RequireOnlyParts(const std::string& namespace_name, const DataParts& parts) {
+  for (const auto& part : parts) {
+    mutations_.emplace_back(deed::Rename{.namespace_name = namespace_name,
+                                         .name = part->info.name,
+                                         .to_name = kCheckedPartPrefix + part->info.name,
+                                         .if_version = part->info.version});
+  }
+  RequireNoDataParts(namespace_name);
+  for (const auto& part : parts) {
+    mutations_.emplace_back(
+        deed::Rename{namespace_name, kCheckedPartPrefix + part->info.name, part->info.name});
+  }
 }
 
 void SqlTransaction::DeleteNamespace(const TableEntry& entry) {
@@ -242,6 +266,9 @@ DataParts SqlTransaction::ListParts(const TableEntry& entry) {
   const std::lock_guard lock(mutex_);
   TableState& state = GetState(entry);
   if (!state.committed_parts) {
+    if (state.is_altered) {
+      PauseMerges(entry);
+    }
     auto listing = snapshot_.ListParts(entry.namespace_name());
     CheckIdentity(listing, *entry.definition());
     state.committed_parts = SelectDataParts(std::move(listing));
@@ -329,6 +356,10 @@ void SqlTransaction::Commit() {
     ThrowFailedTransaction();
   }
   for (const auto& [namespace_name, state] : tables_) {
+    // A migration must not miss a row that was written with the earlier definition.
+    if (state.is_altered && state.stored && state.entry != nullptr && state.committed_parts) {
+      RequireOnlyParts(namespace_name, *state.committed_parts);
+    }
     for (const auto& part : state.added_parts) {
       mutations_.emplace_back(part->CreatePut(namespace_name));
     }

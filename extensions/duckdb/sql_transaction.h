@@ -74,6 +74,7 @@ class SqlTransaction : public Transaction {
     TableEntry* entry = nullptr;                // Null if the table is absent.
     std::shared_ptr<const StoredTable> stored;  // What the transaction read; null if absent.
     bool is_modified = false;
+    bool is_altered = false;
     bool is_rename_target = false;
     bool requires_identity = false;
     std::optional<DataParts> committed_parts = {};
@@ -89,6 +90,10 @@ class SqlTransaction : public Transaction {
   // Makes the commit require the table's identity part.
   void RequireIdentity(TableState& state);
   void RequireSameRows(const TableEntry& entry);
+  // Makes the commit require that the table has no data part at this index of `mutations_`.
+  void RequireNoDataParts(const std::string& namespace_name);
+  // Makes the commit require that `parts` are the only data parts, and keeps them.
+  void RequireOnlyParts(const std::string& namespace_name, const DataParts& parts);
   void DeleteNamespace(const TableEntry& entry);
   TableState& CreateNamespace(TableDefinition definition, deed::NamespaceProperties properties);
 

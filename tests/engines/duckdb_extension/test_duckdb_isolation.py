@@ -210,6 +210,47 @@ def test_rows_are_not_read_with_an_older_definition(attach):
 
 
 @pytest.mark.parametrize(
+    "change_sql",
+    ["INSERT INTO t VALUES (3)", "UPDATE t SET id = 3 WHERE id = 2", "DELETE FROM t WHERE id = 2"],
+)
+@pytest.mark.parametrize(
+    "migration_sql",
+    [
+        "UPDATE t SET id = 100 WHERE id = 1; ALTER TABLE t RENAME id TO other",
+        "ALTER TABLE t ADD other INT; SELECT sum(id) FROM t",
+    ],
+)
+def test_alter_beside_a_read_conflicts_with_other_changes(attach, migration_sql, change_sql):
+    migrator, writer = attach(), attach()
+    migrator.run_sql(f"{TABLES_SQL}; INSERT INTO t VALUES (2); BEGIN; {migration_sql}")
+    expected_rows = writer.run_sql(f"{change_sql}; FROM t ORDER BY id")
+    with pytest.raises(SqlError, match="deed_conflict"):
+        migrator.run_sql("COMMIT")
+    assert migrator.run_sql("FROM t ORDER BY id") == expected_rows
+    migrator.run_sql(f"BEGIN; {migration_sql}; COMMIT")
+    assert len(writer.run_sql("FROM t")) == len(expected_rows)
+
+
+def test_alter_beside_a_read_keeps_the_parts_and_follows_a_merge(store, attach):
+    migrator, writer, reader = (attach("BACKGROUND_MERGES false") for _ in range(3))
+    writer.run_sql(TABLES_SQL + "; INSERT INTO t VALUES (1)" * 9)
+    migrator.run_sql("BEGIN; FROM t")
+    writer.run_sql("CHECKPOINT db")
+    reader.run_sql("BEGIN; FROM u")
+    migrator.run_sql("ALTER TABLE t ADD other INT DEFAULT 2; INSERT INTO t VALUES (1, 3); COMMIT")
+    assert reader.run_sql("SELECT sum(id) FROM t") == [[10]]
+    assert attach("READ_ONLY").run_sql("SELECT sum(id), sum(other) FROM t") == [[11, 23]]
+    store.run_deed("fsck")
+
+
+def test_alter_without_a_read_accepts_an_earlier_insert(attach):
+    migrator, writer = attach(), attach()
+    migrator.run_sql(f"{TABLES_SQL}; BEGIN; ALTER TABLE t ADD other INT DEFAULT 2")
+    writer.run_sql("INSERT INTO t VALUES (3)")
+    assert migrator.run_sql("COMMIT; FROM t ORDER BY id") == [[1, 2], [3, 2]]
+
+
+@pytest.mark.parametrize(
     "change_sql", ["INSERT INTO t VALUES (2)", "UPDATE t SET id = 2", "DELETE FROM t"]
 )
 @pytest.mark.parametrize(
