@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "duckdb/main/client_data.hpp"
+#include "duckdb/main/query_profiler.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "extensions/duckdb/appender_guard.h"
 #include "extensions/duckdb/commit_statement.h"
@@ -367,6 +368,8 @@ void SqlTransaction::Commit() {
   if (mutations_.empty()) {
     return;
   }
+  // DuckDB would write the profile after the commit, and fail the statement if that write fails.
+  QueryProfiler::Get(client_).EndQuery();
   if (temporary_transaction_ != nullptr) {
     PrepareTemporaryCommit(*temporary_transaction_);
   }

@@ -90,6 +90,18 @@ def test_commit_fails_after_an_error_before_the_first_write(process, pragma):
     assert process.run_sql("BEGIN; FROM t; COMMIT; FROM t") == []
 
 
+def test_statement_whose_profile_cannot_be_written_commits_nothing(process, attach, tmp_path):
+    profile_path = tmp_path / "profiles/profile.json"
+    profile_path.parent.mkdir()
+    process.run_sql(f"SET enable_profiling = 'json'; SET profiling_output = '{profile_path}'")
+    process.run_sql("INSERT INTO t VALUES (1)")
+    assert json.loads(profile_path.read_text())["query_name"] == "INSERT INTO t VALUES (1)"
+    profile_path.parent.rename(tmp_path / "other")
+    with pytest.raises(SqlError, match="No such file or directory"):
+        process.run_sql("INSERT INTO t VALUES (2)")
+    assert attach().run_sql("FROM t") == [[1]]
+
+
 def test_interrupted_commit_reports_its_outcome(store, process):
     committed_ids = run_scenario(store, "interrupt_commits")
     assert process.run_sql("FROM t ORDER BY id") == [[row_id] for row_id in committed_ids]
