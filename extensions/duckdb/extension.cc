@@ -55,8 +55,7 @@ void RegisterExtension(ExtensionLoader& loader) {
   instance.config.storage_extensions[kCatalogType] = std::move(storage);
   instance.config.optimizer_extensions.emplace_back().optimize_function = PrefixPoolUrl;
   instance.config.optimizer_extensions.emplace_back().optimize_function = ReplaceCommitOperator;
-  instance.config.optimizer_extensions.emplace_back().optimize_function =
-      RemoveJoinFiltersBelowLimits;
+  instance.config.optimizer_extensions.emplace_back().optimize_function = RemoveUnsafeJoinFilters;
   instance.GetFileSystem().RegisterSubSystem(CreatePartFileSystem());
   RegisterConnectionStates(instance);
   RegisterSqlFunctions(loader);

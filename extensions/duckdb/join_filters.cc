@@ -17,9 +17,9 @@ bool IsRowLimit(const LogicalOperator& plan) {
           plan.Cast<LogicalDistinct>().distinct_type == DistinctType::DISTINCT_ON);
 }
 
-void RemoveLimitedTargets(const LogicalOperator& plan, bool is_below_limit,
-                          JoinFilterPushdownInfo& pushdown) {
-  if (plan.type == LogicalOperatorType::LOGICAL_GET && is_below_limit) {
+void RemoveUnsafeTargets(const LogicalOperator& plan, bool is_filter_unsafe,
+                         JoinFilterPushdownInfo& pushdown) {
+  if (plan.type == LogicalOperatorType::LOGICAL_GET && is_filter_unsafe) {
     const auto& scan = plan.Cast<LogicalGet>();
     std::erase_if(pushdown.probe_info, [&](const JoinFilterPushdownFilter& target) {
       return scan.function.name == kScanFunctionName &&
@@ -27,22 +27,27 @@ void RemoveLimitedTargets(const LogicalOperator& plan, bool is_below_limit,
     });
   }
   for (const auto& child : plan.children) {
-    RemoveLimitedTargets(*child, is_below_limit || IsRowLimit(plan), pushdown);
+    RemoveUnsafeTargets(*child, is_filter_unsafe || IsRowLimit(plan), pushdown);
+  }
+}
+
+void RemoveUnsafeFilters(LogicalOperator& plan, bool is_in_recursion) {
+  if (plan.type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN) {
+    if (const auto& pushdown = plan.Cast<LogicalComparisonJoin>().filter_pushdown) {
+      RemoveUnsafeTargets(plan, is_in_recursion, *pushdown);
+    }
+  }
+  for (auto& child : plan.children) {
+    RemoveUnsafeFilters(*child,
+                        is_in_recursion || plan.type == LogicalOperatorType::LOGICAL_RECURSIVE_CTE);
   }
 }
 
 }  // namespace
 
-void RemoveJoinFiltersBelowLimits(OptimizerExtensionInput& input,
-                                  unique_ptr<LogicalOperator>& plan) {
-  if (plan->type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN) {
-    if (const auto& pushdown = plan->Cast<LogicalComparisonJoin>().filter_pushdown) {
-      RemoveLimitedTargets(*plan, /*is_below_limit=*/false, *pushdown);
-    }
-  }
-  for (auto& child : plan->children) {
-    RemoveJoinFiltersBelowLimits(input, child);
-  }
+void RemoveUnsafeJoinFilters(OptimizerExtensionInput& /*input*/,
+                             unique_ptr<LogicalOperator>& plan) {
+  RemoveUnsafeFilters(*plan, /*is_in_recursion=*/false);
 }
 
 }  // namespace duckdb::deedstore

@@ -145,7 +145,7 @@ TableFunction GetParquetScan(ClientContext& context) {
       .functions.GetFunctionByOffset(0);
 }
 
-// Omits the filters of joins if the rule RemoveJoinFiltersBelowLimits is disabled.
+// Omits the filters of joins if the rule RemoveUnsafeJoinFilters is disabled.
 optional_ptr<TableFilterSet> SelectFilters(ClientContext& context,
                                            const TableFunctionInitInput& input) {
   if (input.op && input.op->type == PhysicalOperatorType::TABLE_SCAN &&
