@@ -13,9 +13,10 @@
 namespace deed {
 namespace {
 
-// Both are far below the collector's probe_lifetime, after which a key may disappear.
+// These are far below the collector's probe_lifetime, after which a key may disappear.
 constexpr Duration kConditionCheckTimeout = 30s;
 constexpr Duration kConditionKeyLifetime = 10s;
+constexpr Duration kMaxConditionKeyLifetime = 1min;
 // No check can exclude a defect that begins just before the seal, so a recent one is as good.
 constexpr Duration kMaxSealCheckAge = 1s;
 // Bounds the requests of a mass takeover. A caller waits for at most this fraction of a write.
@@ -73,8 +74,15 @@ Task<> ConditionVerifier::DeleteKey(TimePoint deadline) {
 Task<> ConditionVerifier::KeepKey(std::shared_ptr<ProbeKey> key) {
   const TimePoint deadline = runtime_.GetTime() + kConditionCheckTimeout;
   key->creation.Set(co_await key->registers.AddRegister(pool_, deadline));
-  if (key->creation.Get().ok()) {
-    co_await key->is_discarded.Wait(runtime_.GetTime() + kConditionKeyLifetime);
+  // A store that limits each key admits no write to a new one for a second. So the keys stay after
+  // they were throttled, and during a check, which may yet be.
+  const TimePoint max_end_time = runtime_.GetTime() + kMaxConditionKeyLifetime;
+  TimePoint end_time = runtime_.GetTime() + kConditionKeyLifetime;
+  while (key->creation.Get().ok() && runtime_.GetTime() < end_time &&
+         !co_await key->is_discarded.Wait(end_time)) {
+    const TimePoint start_time =
+        key->user_count > 0 ? runtime_.GetTime() : key->registers.last_throttle_time;
+    end_time = std::min(start_time + kConditionKeyLifetime, max_end_time);
   }
   key->is_discarded.Set(true);
   co_await key->released.WaitUntil([&] { return key->user_count == 0; });

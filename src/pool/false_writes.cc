@@ -53,7 +53,7 @@ class FalseWriteCheck {
       if (unrefused_kinds_.empty()) {
         co_return has_ambiguous_reply_ ? co_await VerifyKeysAreUnchanged() : Status();
       }
-      if (throttled_count_ >= kMinKeyLimitReplyCount && !pool_.controller->writes().IsLimited() &&
+      if (throttled_count_ >= kMinKeyLimitReplyCount &&
           !std::exchange(registers_.was_throttled, true)) {
         if (co_await TryAddRegisters(kTrialRegisterCount)) {
           co_await TryAddRegisters(kThrottledRegisterCount - kTrialRegisterCount);
@@ -128,7 +128,10 @@ class FalseWriteCheck {
       if (IsConditionRefusal(reply)) {
         unrefused_kinds_.erase(write.request.if_match ? Kind::kOverwrite : Kind::kCreate);
       }
-      throttled_count_ += reply.code() == StatusCode::kOverloaded ? 1 : 0;
+      if (reply.code() == StatusCode::kOverloaded) {
+        ++throttled_count_;
+        registers_.last_throttle_time = pool_.runtime.GetTime();
+      }
       ambiguous_count += reply.code() == StatusCode::kUnavailable ? 1 : 0;
       co_return IsTransient(reply.code()) || reply.code() == StatusCode::kPreconditionFailed
           ? Status()

@@ -20,6 +20,7 @@ struct ProbeRegisters {
   std::deque<Entry> entries = {};
   size_t write_count = 0;      // Writes use the entries in rotation.
   bool was_throttled = false;  // Then there are many entries.
+  TimePoint last_throttle_time = TimePoint::min();
 };
 
 // Sends writes with both kinds of false condition to `registers`, of which there must be one,

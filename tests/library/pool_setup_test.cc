@@ -4,6 +4,7 @@
 #include <map>
 
 #include "attempt/resolver.h"
+#include "attempt/store_controller.h"
 #include "emulator/model/model_store.h"
 #include "format/keys.h"
 #include "log/head_monitor.h"
@@ -302,6 +303,30 @@ TEST(ConditionVerifierTest, PassesOnlyACorrectStoreWhileMostWritesFail) {
           << seed;
     }
   }
+}
+
+TEST(ConditionVerifierTest, KeysAreKeptAfterAThrottledCheck) {
+  World world;
+  ConditionVerifier verifier(world.pool);
+  world.server.SetLimits({.key_writes_per_second = 1});
+  verifier.PrepareKey();
+  world.scheduler.RunFor(9500ms);
+  ASSERT_TRUE(world.runtime.Run(verifier.VerifyConditions(world.GetDeadline())).ok());
+  world.scheduler.RunFor(5s);
+  EXPECT_THAT(world.server.objects().ListKeys(), testing::Not(IsEmpty()));
+  world.scheduler.RunFor(10s);
+  EXPECT_THAT(world.server.objects().ListKeys(), IsEmpty());
+}
+
+TEST(ConditionVerifierTest, AddsKeysAlthoughTheLimitOfOneKeyHasLimitedAllWrites) {
+  World world;
+  ConditionVerifier verifier(world.pool);
+  world.server.SetLimits({.key_writes_per_second = 1});
+  while (!world.pool.controller->writes().IsLimited()) {
+    world.pool.controller->writes().RecordReply(1, 1);
+  }
+  ASSERT_TRUE(world.runtime.Run(verifier.VerifyConditions(world.GetDeadline())).ok());
+  EXPECT_GT(world.server.objects().ListKeys().size(), 4);
 }
 
 TEST(ConditionVerifierTest, OnlyTheKeyOfTheGivenLogIsDeleted) {
