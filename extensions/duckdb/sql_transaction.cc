@@ -371,7 +371,7 @@ void SqlTransaction::Commit() {
   // DuckDB would write the profile after the commit, and fail the statement if that write fails.
   QueryProfiler::Get(client_).EndQuery();
   if (temporary_transaction_ != nullptr) {
-    PrepareTemporaryCommit(*temporary_transaction_);
+    CheckTemporaryCommit(*temporary_transaction_);
   }
   for (const auto& [namespace_name, state] : tables_) {
     if (state.pause) {

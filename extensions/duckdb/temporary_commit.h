@@ -5,8 +5,8 @@
 
 namespace duckdb::deedstore {
 
-// Throws if DuckDB would reject the commit of `temporary`, the transaction of the temporary tables.
-// That transaction can still be rolled back, but must run no further statement.
-void PrepareTemporaryCommit(Transaction& temporary);
+// Throws if DuckDB may reject the commit of `temporary`, the transaction of the temporary tables.
+// It changes nothing.
+void CheckTemporaryCommit(Transaction& temporary);
 
 }  // namespace duckdb::deedstore

@@ -108,26 +108,31 @@ std::string ReadDeletionRevision(Pool& pool) {
   return GetValueOrThrow(pool.StartRevisionRead(kDeletionMarkerNamespace).get()).revision;
 }
 
-// Returns true if it is proven that `listed_names` has the namespace of each table that was deleted
-// or renamed since `revision`, which is a result of ReadDeletionRevision.
-bool AreDeletedTablesListed(Pool& pool, const std::string& revision,
-                            const std::set<std::string>& listed_names) {
+// Returns the namespaces of tables that were deleted or renamed since `revision`, which is a result
+// of ReadDeletionRevision. Returns nothing if the feed does not prove which these are.
+std::optional<std::set<std::string>> ListDeletedNamespaces(Pool& pool,
+                                                           const std::string& revision) {
   const std::string current_revision = ReadDeletionRevision(pool);
+  std::set<std::string> names;
   if (revision == current_revision) {
-    return true;
+    return names;
   }
   // Only a page that ends at a listed revision has the transactions that are decided but not
   // resolved (S42). Further pages might never catch up with constant deletions.
   const auto page = pool.node().ReadChanges({.namespace_name = kDeletionMarkerNamespace,
                                              .after = revision,
                                              .timeout = std::chrono::milliseconds(1)});
-  const auto is_unlisted_table = [&](const deed::PartInfo& marker) {
-    return marker.name.starts_with(GetNamespaceName("")) && !listed_names.contains(marker.name);
-  };
-  return page.ok() && page->revision == current_revision &&
-         std::ranges::none_of(page->changes, [&](const deed::ChangeEntry& change) {
-           return std::ranges::any_of(change.added, is_unlisted_table);
-         });
+  if (!page.ok() || page->revision != current_revision) {
+    return std::nullopt;
+  }
+  for (const deed::ChangeEntry& change : page->changes) {
+    for (const deed::PartInfo& marker : change.added) {
+      if (marker.name.starts_with(GetNamespaceName(""))) {
+        names.insert(marker.name);
+      }
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -296,9 +301,9 @@ bool TransactionSnapshot::TryNewInstant(const Request& request, bool observes_al
     namespace_names_.reset();
     return true;
   }
-  // An absent table has no version, and may be created and deleted between two reads. So the
-  // revisions of its namespace enclose the second read, and those of the markers the second
-  // listing.
+  // An absent table has no version, and may be created and deleted between two reads. That changes
+  // both the revision of its namespace and its deletion marker. The first proves nothing for a busy
+  // namespace without a table, and the second nothing beside constant deletions.
   Names absent_tables;
   for (const auto& [name, observation] : before) {
     if (!observation.table && definitions.contains(name)) {
@@ -306,7 +311,8 @@ bool TransactionSnapshot::TryNewInstant(const Request& request, bool observes_al
     }
   }
   const Observations absent_before = ObserveTables({}, absent_tables, absent_tables);
-  const std::string deletion_revision = namespace_names ? ReadDeletionRevision(pool_) : "";
+  const bool proves_absence = namespace_names || !absent_tables.empty();
+  const std::string deletion_revision = proves_absence ? ReadDeletionRevision(pool_) : "";
 
   if (!pivots.empty() && !ObservePivots(pivots, before)) {
     return false;
@@ -322,7 +328,10 @@ bool TransactionSnapshot::TryNewInstant(const Request& request, bool observes_al
     is_proven = !request.lists_namespaces;
     namespace_names.reset();
   }
-  if (namespace_names && !AreDeletedTablesListed(pool_, deletion_revision, *namespace_names)) {
+  const std::optional<Names> deleted_names =
+      proves_absence ? ListDeletedNamespaces(pool_, deletion_revision) : Names();
+  if (namespace_names &&
+      !(deleted_names && std::ranges::includes(*namespace_names, *deleted_names))) {
     is_proven = !request.lists_namespaces;
     namespace_names.reset();
   }
@@ -340,10 +349,12 @@ bool TransactionSnapshot::TryNewInstant(const Request& request, bool observes_al
       }
       is_proven = is_proven && !required.contains(name);
       before.erase(first);
-    } else if (!observation.table && !HasSameRows(name, absent_before.at(name).revision,
-                                                  absent_after.at(name).revision)) {
-      is_proven = is_proven && !required.contains(name);
-      before.erase(first);
+    } else if (!observation.table) {
+      if (absent_before.at(name).revision != absent_after.at(name).revision &&
+          (!deleted_names || deleted_names->contains(name))) {
+        is_proven = is_proven && !required.contains(name);
+        before.erase(first);
+      }
     } else if (pivots.contains(name)) {
       if (rows.contains(name) && observation.revision != second->second.revision) {
         busy_tables.insert(name);

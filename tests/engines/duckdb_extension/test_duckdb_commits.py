@@ -44,7 +44,8 @@ def test_conflict_keeps_the_temporary_tables(process, attach, table):
     [
         ("DELETE FROM staging; ALTER TABLE staging ADD other INT", "Nothing was committed"),
         ("UPDATE staging SET id = 2; ALTER TABLE staging ALTER id TYPE TEXT", "Nothing was"),
-        ("INSERT INTO staging VALUES (2), (2); CREATE UNIQUE INDEX i ON staging (id)", "duplicate"),
+        ("INSERT INTO staging VALUES (2), (2); CREATE UNIQUE INDEX i ON staging (id)", "unique"),
+        ("INSERT INTO staging VALUES (1); ALTER TABLE staging ADD PRIMARY KEY (id)", "unique"),
     ],
 )
 def test_failed_commit_of_temporary_tables_keeps_the_pool(process, staging_sql, expected_error):
@@ -53,6 +54,17 @@ def test_failed_commit_of_temporary_tables_keeps_the_pool(process, staging_sql, 
     with pytest.raises(SqlError, match=expected_error):
         process.run_sql("COMMIT")
     assert [process.run_sql(f"FROM {table}") for table in ("t", "staging")] == [[], [[1]]]
+
+
+def test_repetition_after_a_conflict_keeps_the_strings_of_temporary_tables(process, attach):
+    process.run_sql("CREATE TEMP TABLE staging AS SELECT 'a' AS name")
+    transaction_sql = """BEGIN; CREATE TEMP TABLE other (id INT PRIMARY KEY);
+        INSERT INTO staging VALUES ('b'), ('c'); INSERT INTO t (id) VALUES (1)"""
+    process.run_sql(transaction_sql)
+    attach().run_sql("ALTER TABLE t ADD other INT")
+    with pytest.raises(SqlError, match="deed_conflict"):
+        process.run_sql("COMMIT")
+    assert process.run_sql(f"{transaction_sql}; COMMIT; FROM staging") == [["a"], ["b"], ["c"]]
 
 
 def test_conflict_rolls_back_the_rows_and_indexes_of_temporary_tables(process, attach):

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import threading
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -66,6 +67,30 @@ def test_listing_has_a_table_that_is_renamed_back_and_forth(attach, options):
         while not future.done():
             assert reader.run_sql("SHOW TABLES") in ([["t"]], [["u"]])
         future.result()
+
+
+def test_tables_are_listed_beside_a_busy_namespace_without_a_table(start_cluster):
+    cluster = start_cluster(1, "--in-memory", "--latency", "s3")
+    is_finished = threading.Event()
+
+    def publish_until_finished():
+        while not is_finished.is_set():
+            cluster.nodes[0].publish("main.logs", f"data/{uuid.uuid4()}", {"f": b"1"}).expect(200)
+
+    with (
+        contextlib.closing(DuckdbProcess(cluster.env)) as process,
+        ThreadPoolExecutor() as executor,
+    ):
+        process.attach_pool()
+        process.run_sql("USE db; CREATE TABLE t (id INT)")
+        futures = [executor.submit(publish_until_finished) for _ in range(4)]
+        try:
+            wait_until(lambda: cluster.nodes[0].list_names("main.logs"))
+            assert [process.run_sql("SHOW TABLES") for _ in range(3)] == [[["t"]]] * 3
+        finally:
+            is_finished.set()
+        for future in futures:
+            future.result()
 
 
 def test_statement_sees_a_table_that_is_created_and_dropped(attach):
