@@ -8,7 +8,6 @@
 
 **Fix.** A node takes that timestamp from the store's clock if its own is behind (`WallClocks::GetIdTimeMs`).
 
-**What remains** (`slow_client_clock_shortens_receipt_retention`). An id that a client creates has the client's time, and its outcome is kept for `receipt-retention` from that time. Expiring by the commit time was not tried: the horizon is one id timestamp for a whole shard,
-so a client that is a year behind would keep all of that shard's receipts for a year.
+An id that a client creates needed [another fix](slow_client_clock_shortens_receipt_retention.md).
 
 **Test.** `TtlTest.ASlowClockDoesNotAgeTheIdsOfItsNode`.

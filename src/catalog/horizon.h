@@ -32,9 +32,19 @@ class ServiceHistory {
   std::deque<uint64_t> times_ms_;
 };
 
-// Sets the fields of `change` that drop receipts older than `limit_ms`, and returns false if none
-// can be dropped. The horizon rises only to just above the ids that are dropped.
-bool PlanExpiry(const NamespaceState& state, uint64_t limit_ms, pb::Change& change);
+// Sets the horizon of `change`, which has a receipt, if the timestamp of its id alone would let
+// that receipt expire too early. `horizon` is the current one.
+void PlanLateReceipt(const pb::Horizon& horizon, uint64_t now_ms, uint64_t retention_ms,
+                     pb::Change& change);
+
+// Returns the least id timestamp of the late receipts, or UINT64_MAX if there are none.
+uint64_t GetMinLateIdTimeMs(const pb::Horizon& horizon);
+
+// Sets the fields of `change` that drop receipts older than `limit_ms`, and returns false if it
+// needs none. The horizon rises only to just above their ids, also those that stay because of a
+// late receipt. A log time above `max_log_time_ms` is from wrong clocks, and keeps no receipt.
+bool PlanExpiry(const NamespaceState& state, uint64_t limit_ms, pb::Change& change,
+                uint64_t max_log_time_ms = UINT64_MAX);
 
 // Returns the replacement of a horizon that a wrong clock raised past `now_ms` before format
 // version 3, or nullopt for any other. No process of those versions ran after `upgraded_time_ms`.

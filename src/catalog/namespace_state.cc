@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/horizon.h"
 #include "catalog/internal_parts.h"
 #include "catalog/stored_cursor.h"
 #include "catalog/version.h"
@@ -208,7 +209,7 @@ PartPointer NamespaceState::UnbindPart(std::string_view name) {
 
 void NamespaceState::SetHorizon(const pb::Horizon& horizon) {
   horizon_ = horizon;
-  receipts_.DropBefore(horizon_.horizon_ms());
+  receipts_.DropBefore(std::min(horizon_.horizon_ms(), GetMinLateIdTimeMs(horizon_)));
 }
 
 Status NamespaceState::RemovePart(std::string_view name, const pb::Version& version,

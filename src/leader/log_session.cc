@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "base/names.h"
 #include "catalog/file_list.h"
+#include "catalog/horizon.h"
 #include "catalog/internal_parts.h"
 #include "catalog/lookup.h"
 #include "catalog/queries.h"
@@ -57,9 +58,10 @@ Task<> ReportLingeringRelease(Runtime& runtime, const LogSession& session,
 
 LogSession::LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionClock& retention,
                        CatalogReader& catalog_reader, LogId log, Revision<pb::Head> head,
-                       Epoch min_epoch)
+                       Epoch min_epoch, uint64_t receipt_retention_ms)
     : pool_(pool),
       tuning_(tuning),
+      receipt_retention_ms_(receipt_retention_ms),
       retention_(retention),
       catalog_reader_(catalog_reader),
       min_epoch_(min_epoch),
@@ -200,6 +202,10 @@ void LogSession::AppendChange(Change& change, LogWriter::ChangeVisitor visit) {
     ShardLeader& shard = *shards_.at(ShardId(change.header.namespace_name()));
     AddClockState(pool_, retention_, shard, change.header);
     StartTtls(shard, change);
+  }
+  if (change.header.has_receipt()) {  // S33
+    PlanLateReceipt(shards_.at(ShardId(change.header.namespace_name()))->state().horizon(),
+                    pool_.clocks.GetMinTimeMs(), receipt_retention_ms_, change.header);
   }
   erasure_.PrepareChange(*shards_.at(ShardId(change.header.namespace_name())), min_epoch_,
                          retention_, change);

@@ -23,7 +23,8 @@ namespace deed {
 class LogSession {
  public:
   LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionClock& retention,
-             CatalogReader& catalog_reader, LogId log, Revision<pb::Head> head, Epoch min_epoch);
+             CatalogReader& catalog_reader, LogId log, Revision<pb::Head> head, Epoch min_epoch,
+             uint64_t receipt_retention_ms);
 
   // Returns null unless the shard is being served.
   ShardLeaderPointer Find(const ShardId& id) const;
@@ -171,6 +172,7 @@ class LogSession {
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;
   const LeaderTuning tuning_;
+  const uint64_t receipt_retention_ms_;
   RetentionClock& retention_;
   CatalogReader& catalog_reader_;
   Epoch min_epoch_;

@@ -229,8 +229,9 @@ Task<Status> OwnLog::OpenLog() {
   if (const std::optional<size_t> rejected_bytes = pool_.controller->GetRejectedBodyBytes()) {
     tuning.log.FitBelow(*rejected_bytes);
   }
-  session_ = std::make_shared<LogSession>(pool_, tuning, retention_, catalog_reader_, log,
-                                          std::move(head), epochs_.epoch());
+  session_ =
+      std::make_shared<LogSession>(pool_, tuning, retention_, catalog_reader_, log, std::move(head),
+                                   epochs_.epoch(), settings_.receipt_retention_ms());
   session_->head().WatchMemberShard(
       GetMemberShardKey(GetMemberShardIndex(identity_.server_id, settings_.member_shard_count())));
   checkpointer_ = std::make_shared<Checkpointer>(pool_, *session_, epochs_, holds_);

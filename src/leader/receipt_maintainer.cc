@@ -106,7 +106,10 @@ void ReceiptMaintainer::ExpireShard(LogSession& session, const ShardLeader& shar
   const uint64_t now_ms = pool_.clocks.GetMinTimeMs();
   const uint64_t limit_ms =
       is_finishing_ ? service_.GetFinalExpiryLimitMs(now_ms) : service_.GetExpiryLimitMs(now_ms);
-  if (Change change = shard.CreateChange(); PlanExpiry(shard.state(), limit_ms, change.header)) {
+  const uint64_t max_log_time_ms =
+      pool_.clocks.GetUpperBoundMs() + kExpiryStepsPerRetention * expiry_interval_ / 1ms;
+  if (Change change = shard.CreateChange();
+      PlanExpiry(shard.state(), limit_ms, change.header, max_log_time_ms)) {
     runtime_.Count<"node.receipt_runs_expired">(change.header.receipt_edit().removed_runs_size());
     session.Append({.changes = {std::move(change)}});
   }

@@ -123,6 +123,43 @@ TEST(HorizonTest, ClockJumpDoesNotShortenRetentionOrPassTheNewestReceipt) {
   EXPECT_EQ(state.horizon().horizon_ms(), kStartMs + 1);
 }
 
+void AddLateReceipt(NamespaceState& state, const OperationId& id, uint64_t now_ms) {
+  pb::Change change;
+  change.mutable_receipt()->set_operation_id(std::string(ViewBytes(id.bytes)));
+  PlanLateReceipt(state.horizon(), now_ms, kRetentionMs, change);
+  ASSERT_TRUE(state.Apply(change, {}).ok());
+}
+
+TEST(HorizonTest, ASlowClientDelaysTheExpiryByTheErrorOfItsClock) {
+  constexpr uint64_t kStartMs = 1'000'000'000;
+  constexpr uint64_t kErrorMs = kRetentionMs / 2;
+  NamespaceState state;
+  ServiceHistory service(kRetentionMs);
+  uint64_t now_ms = kStartMs;
+  for (; now_ms < kStartMs + 5 * kRetentionMs; now_ms += 1000) {
+    AddLateReceipt(state, CreateId(now_ms - kErrorMs), now_ms);
+    Serve(state, service, now_ms, now_ms + 1);
+    const uint64_t commit_time_ms = std::max(kStartMs, now_ms - kRetentionMs);
+    ASSERT_TRUE(*state.receipts().Find(CreateId(commit_time_ms - kErrorMs)));
+    ASSERT_LE(state.horizon().late_receipts_size(), 20);
+  }
+  state = Reload(state);
+  EXPECT_TRUE(*state.receipts().Find(CreateId(now_ms - kRetentionMs - kErrorMs)));
+  EXPECT_FALSE(*state.receipts().Find(CreateId(now_ms - 3 * kRetentionMs)));
+  Serve(state, service, now_ms, now_ms + 2 * kRetentionMs);
+  EXPECT_EQ(state.receipts().unarchived_bytes(), 0);
+  EXPECT_EQ(state.horizon().late_receipts_size(), 0);
+}
+
+TEST(HorizonTest, ALogTimeFromWrongClocksKeepsNoReceipt) {
+  NamespaceState state;
+  AddLateReceipt(state, CreateId(5000), /*now_ms=*/1'000'000'000);
+  pb::Change change;
+  ASSERT_TRUE(PlanExpiry(state, 9000, change, /*max_log_time_ms=*/9000 + 2 * kRetentionMs));
+  ASSERT_TRUE(state.Apply(change, {}).ok());
+  EXPECT_FALSE(*state.receipts().Find(CreateId(5000)));
+}
+
 TEST(HorizonTest, ReceiptsExpireAWeekLateWithoutService) {
   constexpr uint64_t kWeekMs = uint64_t{7} * 24 * 3'600'000;
   EXPECT_EQ(ServiceHistory(kRetentionMs).GetFinalExpiryLimitMs(kWeekMs + kRetentionMs + 5), 5);

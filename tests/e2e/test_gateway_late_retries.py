@@ -25,12 +25,17 @@ class BackdatedClient(BucketClient):
         return super().request(method, key, body, headers, self.time_s, **query)
 
     def wait_until_receipts_are_dropped(self):
-        def is_below_horizon():
-            headers = create_tries()[0]
-            response = BucketClient.request(self, "DELETE", "probe", b"", headers, self.time_s)
+        """Waits for the receipt of a later probe, since late receipts outlast the horizon."""
+
+        def is_below_horizon(headers, time_s):
+            response = BucketClient.request(self, "DELETE", "probe", b"", headers, time_s)
             return b"below_horizon" in response.body
 
-        wait_until(is_below_horizon)
+        self.time_s += 1
+        probe = (create_tries()[0], self.time_s)
+        if is_below_horizon(*probe):  # The receipt of a request with the true time has expired.
+            probe = (create_tries()[0], int(time.time()) + 2)
+        wait_until(lambda: is_below_horizon(*probe))
 
 
 @pytest.fixture
@@ -166,6 +171,27 @@ def test_a_call_that_retries_for_long_spares_a_later_write(cluster, method):
 
     late = BucketClient(cluster, cluster.nodes[0], "bucket")
     assert get_error(late.request(method, "key", headers=retry)) == "503 ServiceUnavailable"
+    assert late.get("key") == b"later"
+
+
+@pytest.mark.parametrize(("method", "status"), [("PUT", 200), ("DELETE", 204)])
+def test_a_client_with_a_slow_clock_gets_its_first_answer(start_cluster, method, status):
+    cluster = start_cluster(1, "--receipt-retention", "10")
+    early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
+    late = BucketClient(cluster, cluster.nodes[0], "bucket")
+    early.put("key", b"old")
+    early.wait_until_receipts_are_dropped()  # The node has served long enough to expire others.
+    first_try, retry = create_tries()
+    early.request(method, "key", headers=first_try).expect(status)
+    first_try_time_s = early.time_s
+    early.put("key", b"later")
+    wait_until(
+        lambda: (
+            b"below_horizon"
+            in late.request("DELETE", "probe", b"", create_tries()[0], first_try_time_s).body
+        )
+    )
+    late.request(method, "key", headers=retry).expect(status)
     assert late.get("key") == b"later"
 
 

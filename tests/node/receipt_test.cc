@@ -107,6 +107,36 @@ TEST_F(ReceiptTest, NewIdsCostNoReadAlthoughSomeClocksAreWrong) {
   EXPECT_EQ(GetCounter("node.receipt_reads"), 0);
 }
 
+TEST_F(ReceiptTest, OutcomeOfAnOldIdIsKeptForTheRetentionAfterItsCommit) {
+  SetRetention(60s);
+  cluster.default_config().tuning.unload.idle_timeout = 60min;
+  for (const uint64_t error_ms : {uint64_t{40'000}, 365 * kDayMs}) {
+    const std::string table = std::to_string(error_ms);
+    SCOPED_TRACE(table);
+    sim::SimNode& leader = cluster.StartNode("leader" + table);
+    sim::SimNode& successor = cluster.StartNode("successor" + table);
+    ASSERT_THAT(Publish(leader, "first" + table, "part"), IsCommitted());
+    ASSERT_THAT(Publish(successor, "second" + table, "part"), IsCommitted());
+    RunFor(90s);  // Both have served long enough to expire receipts.
+    const uint64_t commit_time_ms = GetTimeMs();
+    const OperationId id = CreateId(commit_time_ms - error_ms);
+    ASSERT_THAT(Execute(leader, id, table), IsCommitted());
+    RunFor(40s);
+    EXPECT_THAT(Execute(leader, id, table), IsCommitted());
+    // The horizon has passed the id, so a slow client cannot keep the receipts for longer.
+    EXPECT_EQ(Execute(leader, CreateId(commit_time_ms - error_ms), table).reason,
+              Reason::kBelowHorizon);
+    cluster.CrashNode(leader);
+    while (GetTimeMs() < commit_time_ms + 59'000) {
+      ASSERT_THAT(Execute(successor, id, table), IsCommitted());
+      RunFor(1s);
+    }
+    RunFor(40s);
+    EXPECT_EQ(Execute(successor, id, table).reason, Reason::kBelowHorizon);
+    cluster.CloseNode(successor);
+  }
+}
+
 TEST_F(ReceiptTest, RetryOfADerivedIdFindsATryBeforeItsWindowWithFewReads) {
   tuning().cache_bytes = 0;
   tuning().runs = {.run_bytes = 256, .ids_per_block = 4, .merge_width = 4};
@@ -156,9 +186,9 @@ TEST_F(ReceiptTest, IdleNamespacesShareOnePackAndOneSegmentForEachStep) {
   tuning().archive_interval = 1min;
   cluster.default_config().tuning.unload.idle_timeout = 60min;
   sim::SimNode& node = cluster.StartNode("node");
-  const uint64_t start_ms = GetTimeMs();
+  const uint64_t id_time_ms = GetTimeMs() + 30'000;  // No id is late, so all expire together.
   for (int index = 0; index < 50; ++index) {
-    ASSERT_THAT(Execute(node, CreateId(start_ms), std::to_string(index)), IsCommitted());
+    ASSERT_THAT(Execute(node, CreateId(id_time_ms), std::to_string(index)), IsCommitted());
   }
   const uint64_t segment_count = GetCounter("log.segments");
   RunFor(15min);

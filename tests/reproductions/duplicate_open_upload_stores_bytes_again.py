@@ -5,6 +5,7 @@ bytes.
 The requests of the second upload end in the opposite order. With --control, they end in the same.
 """
 
+import json
 import os
 import time
 
@@ -22,7 +23,9 @@ def publish_files(name, closing_order):
         upload.append_bytes(path, FILES[path])
         connection = upload.connections.pop(path)
         connection.send(b"0\r\n\r\n")
-        require(connection.getresponse().status == 200, f"the PUT of {path} failed")
+        response = connection.getresponse()
+        require(response.status == 200, f"the PUT of {path} failed")
+        upload.put_numbers.append(json.loads(response.read()).get("put_number"))
         connection.close()
     upload.close_files = lambda: {200}
     require(upload.commit_part(name), f"the commit of {name} failed")
