@@ -60,10 +60,15 @@ void CheckAppenderInput(ClientContext& context, const PhysicalOperator& input) {
   }
 }
 
+bool IsShell(ClientContext& context) {
+  return DBConfig::GetConfig(context).options.duckdb_api == "cli";
+}
+
+void ThrowAutocommitImport() { ThrowUnsupported("the shell's .import outside BEGIN and COMMIT"); }
+
 void CheckShellImport(ClientContext& context) {
-  if (context.transaction.IsAutoCommit() && !IsRunningStatement(context) &&
-      DBConfig::GetConfig(context).options.duckdb_api == "cli") {
-    ThrowUnsupported("the shell's .import outside BEGIN and COMMIT");
+  if (context.transaction.IsAutoCommit() && !IsRunningStatement(context) && IsShell(context)) {
+    ThrowAutocommitImport();
   }
 }
 

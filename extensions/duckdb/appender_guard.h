@@ -16,6 +16,9 @@ bool IsAppenderFlush(ClientContext& context);
 // Throws in autocommit mode if `input` reads the rows of any kind of appender.
 void CheckAppenderInput(ClientContext& context, const PhysicalOperator& input);
 
+bool IsShell(ClientContext& context);
+[[noreturn]] void ThrowAutocommitImport();
+
 // Throws if DuckDB's shell prepares a write in autocommit mode, which only `.import` does. That
 // command then runs BEGIN and COMMIT itself, and discards the result of the COMMIT.
 void CheckShellImport(ClientContext& context);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -22,6 +23,10 @@ namespace {
 constexpr const char* kConnectionStateKey = "deed";
 // Only this text shows that the ADBC driver may have started a transaction.
 constexpr std::string_view kAdbcBeginQuery = "START TRANSACTION";
+
+// The shell's `.import` sends this text and the name of its table. If that table is missing, its
+// next statement creates it, with one column of the type TEXT on each line.
+constexpr std::string_view kImportQueryPrefix = "SELECT * FROM ";
 
 // These functions keep a reference to a table's entry, which in a pool ends with its transaction.
 // They do not register that read, so DuckDB would not bind them again in a later transaction.
@@ -51,6 +56,7 @@ class ConnectionState : public ClientContextState {
       : is_adbc_transaction_(!context.transaction.IsAutoCommit()) {}
 
   bool has_started_planning() const { return has_started_planning_; }
+  bool is_import_creation() const { return is_import_creation_; }
   void RecordFailedCommit() { must_throw_error_ = is_relation_; }
 
   // DuckDB calls this before it plans a statement, but not before it binds a relation.
@@ -107,6 +113,13 @@ class ConnectionState : public ClientContextState {
       is_adbc_transaction_ = context.GetCurrentQuery() == kAdbcBeginQuery;
     }
     is_flushing_ = IsAppenderFlush(context);
+    if (IsShell(context)) {
+      const std::string& query = context.GetCurrentQuery();
+      is_import_creation_ = query.starts_with("CREATE TABLE " + queried_table_ + "(\n  \"") &&
+                            query.ends_with("\" TEXT\n)");
+      queried_table_ =
+          query.starts_with(kImportQueryPrefix) ? query.substr(kImportQueryPrefix.size()) : "";
+    }
     // A relation that writes has no text, and neither have the statements of a PIVOT.
     may_be_relation_ = context.transaction.IsAutoCommit() && context.GetCurrentQuery().empty();
   }
@@ -147,7 +160,9 @@ class ConnectionState : public ClientContextState {
   bool is_flushing_ = false;                       // That statement is the INSERT of an appender.
   bool may_be_relation_ = false;
   bool is_relation_ = false;
-  bool must_throw_error_ = false;  // That relation's commit has failed.
+  bool must_throw_error_ = false;    // That relation's commit has failed.
+  bool is_import_creation_ = false;  // That statement is the CREATE TABLE of `.import`.
+  std::string queried_table_;  // By the latest statement, if that may be the query of `.import`.
 };
 
 ConnectionState& GetConnectionState(ClientContext& context) {
@@ -181,6 +196,12 @@ void RegisterConnectionStates(DatabaseInstance& instance) {
 
 void ReportFailedCommit(ClientContext& context) {
   GetConnectionState(context).RecordFailedCommit();
+}
+
+void CheckTableCreation(ClientContext& context) {
+  if (context.transaction.IsAutoCommit() && GetConnectionState(context).is_import_creation()) {
+    ThrowAutocommitImport();
+  }
 }
 
 void CheckRelationWrite(ClientContext& context) {

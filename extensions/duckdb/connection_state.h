@@ -15,6 +15,10 @@ void RegisterConnectionStates(DatabaseInstance& instance);
 // its commit. If the running statement is a relation, this makes it throw that error at its end.
 void ReportFailedCommit(ClientContext& context);
 
+// Throws if the shell's `.import` creates its table in autocommit mode. CheckShellImport would
+// refuse only its rows, and a repetition would take the header for a row of the existing table.
+void CheckTableCreation(ClientContext& context);
+
 // The `update` and `delete` of a relation ignore the error of their statement. They report only
 // that of an earlier binding, so this throws if the binder runs for one of them in autocommit mode.
 void CheckRelationWrite(ClientContext& context);

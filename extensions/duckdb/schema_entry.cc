@@ -7,6 +7,7 @@
 #include "duckdb/parser/parsed_data/drop_info.hpp"
 #include "duckdb/planner/parsed_data/bound_create_table_info.hpp"
 #include "extensions/duckdb/appender_guard.h"
+#include "extensions/duckdb/connection_state.h"
 #include "extensions/duckdb/pool_catalog.h"
 #include "extensions/duckdb/table_entry.h"
 
@@ -15,6 +16,7 @@ namespace duckdb::deedstore {
 SchemaEntry::Entry SchemaEntry::CreateTable(CatalogTransaction transaction,
                                             BoundCreateTableInfo& info) {
   ClientContext& context = transaction.GetContext();
+  CheckTableCreation(context);
   return PublishTable(context, DefineTable(context, info.Base()), info.Base().on_conflict);
 }
 

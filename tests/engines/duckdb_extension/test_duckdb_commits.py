@@ -212,6 +212,19 @@ def test_import_of_the_shell_needs_a_transaction(store, attach, tmp_path, column
     assert process.run_sql("SELECT count(*) FROM t") == [[2]]
 
 
+@pytest.mark.parametrize("table", ["users", "Users2"])
+def test_refused_import_of_the_shell_creates_no_table(store, attach, tmp_path, table):
+    (tmp_path / "rows.csv").write_text("id,name\n1,alice\n")
+    import_command = f".import --csv {tmp_path / 'rows.csv'} {table}"
+    refusal = run_shell(store, import_command)
+    assert refusal.returncode == 1
+    assert ".import outside BEGIN and COMMIT" in refusal.stderr
+    typed_sql = 'CREATE TABLE other(\n  "id" TEXT\n)'
+    result = run_shell(store, "BEGIN", import_command, "COMMIT", typed_sql)
+    assert result.returncode == 0, result.stderr
+    assert attach().run_sql(f"FROM {table}") == [["1", "alice"]]
+
+
 @pytest.mark.parametrize("function", ["pragma_table_info", "pragma_show"])
 def test_prepared_statement_reads_the_current_columns(process, function):
     process.run_sql(f"PREPARE query AS SELECT (SELECT count(*) FROM {function}('t'))")
