@@ -250,6 +250,7 @@ The mutants of the claim lease and of S139 went with [that code](bugs/known_k13_
 `snapshot_positions_not_compared` does too, because no scenario has a transaction with two snapshots. `proven_parts_not_compared` would need a deposed leader and a deletion within one wait for a key.
 
 `import_ignores_forgotten_marker`, `import_leaves_decided_offset`, `import_without_notice` and `restart_ignores_claims` name unit tests, because no scenario restarts an import or imports an export.
+`staging_needs_no_claim` does too, because the scenario resumes a run at most 2 s after the start of a recovery, which is rarely after its end.
 
 ## The run on 0.6.0
 

@@ -11,7 +11,7 @@
  *
  * Abstractions:
  *   - The source changes between any two openings of views, which are one step by S85.
- *   - Staging is omitted, since it changes no namespace. No lease ends.
+ *   - Staging changes no namespace, so one copy stands for all. No lease ends.
  *   - A kill is a run that takes no further step, which the search of all prefixes includes.
  */
 
@@ -23,6 +23,7 @@ byte stored_state[2];
 byte pending_state[2];
 bool is_enabled;
 bool is_recovered;
+bool has_staged_copy;
 byte viewed_states[2]; /* one bit for each state */
 
 #ifdef MUTANT_BACKUP_UNFENCED
@@ -100,11 +101,22 @@ active proctype recover_backup() {
     d_step {
         MAY_RECOVER;
         pending_state[0] = NONE; pending_state[1] = NONE; is_enabled = false;
-        claim = NONE; is_recovered = true
+        claim = NONE; is_recovered = true; has_staged_copy = false
     }
 }
 
+#ifdef MUTANT_BACKUP_STAGING_WITHOUT_CLAIM
+#define MAY_STAGE true
+#else
+#define MAY_STAGE (claim != NONE)
+#endif
+
+active proctype stage_copy() {
+    d_step { MAY_STAGE; has_staged_copy = true }
+}
+
 active proctype check_backup() {
+    assert(!is_recovered || !has_staged_copy);
     assert(stored_state[0] == stored_state[1] ||
            is_enabled && (pending_state[0] != NONE || pending_state[1] != NONE))
 }

@@ -377,6 +377,9 @@ Task<Status> Destination::EndBackup() const {
   }
   // The pool's own backups need the markers that it has as their source.
   std::erase(state.common_prefixes, kSourceMarkerPrefix);
+  // S161: a run may stage its first copy after the listing.
+  std::erase(state.common_prefixes, kStagedPrefix);
+  state.common_prefixes.emplace_back(kStagedPrefix);
   for (const std::string& prefix : state.common_prefixes) {
     mutations.emplace_back(Drop{kBackupNamespace, prefix, /*is_permanent=*/true});
   }

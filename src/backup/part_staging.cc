@@ -150,6 +150,8 @@ Task<Result<Part>> StagingPipeline::WriteCopy(Mutation mutation, const Part& upl
   // Only the transaction refers to the upload, so its memory is freed with the commit.
   std::vector<Mutation> mutations;
   mutations.push_back(std::move(mutation));
+  // S161: a recovery removes the claim together with the copies. That of any run suffices.
+  mutations.emplace_back(Require{kBackupNamespace, kClaimName});
   Put* put = std::get_if<Put>(&mutations.front());
   if (put != nullptr || !uploaded.files.empty()) {
     PartUploader uploader(pool_);
@@ -159,8 +161,11 @@ Task<Result<Part>> StagingPipeline::WriteCopy(Mutation mutation, const Part& upl
         put != nullptr ? put->upload : std::get<Clone>(mutations.front()).upload.emplace();
     DEED_CO_ASSIGN_OR_RETURN(upload, co_await uploader.Finish());
   }
-  DEED_CO_ASSIGN_OR_RETURN(const std::string version,
-                           GetBoundVersion(co_await pool_.TryCommit(std::move(mutations))));
+  const Result<Outcome> outcome = co_await pool_.TryCommit(std::move(mutations));
+  if (outcome.ok() && outcome->mutation_index == 1 && outcome->reason == Reason::kNotFound) {
+    co_return MakeLostClaimError();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const std::string version, GetBoundVersion(outcome));
   co_return co_await pool_.Resolve(kBackupNamespace, name, version);
 }
 
