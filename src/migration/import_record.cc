@@ -198,7 +198,7 @@ Task<Status> ImportRecord::ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_sour
   std::set<std::string> forgotten_names;
   const auto forget_part = [&](PlainPart source_part, Status /*error*/) -> Task<Status> {
     const std::string name = GetMarkerName(source_part.name);
-    for (const std::string& marker_name : {name, name + kRetiredSuffix}) {
+    for (const std::string& marker_name : {name, name + kRetiredSuffix, name + kForgottenSuffix}) {
       if (markers.contains(marker_name)) {
         forgotten_names.insert(marker_name);
       }
@@ -240,17 +240,19 @@ Task<Status> ImportRecord::RetireMarkers(MarkerVersions markers,
                                          std::set<std::string> forgotten_names) const {
   std::vector<std::vector<Mutation>> batches;
   for (const auto& [name, version] : markers) {
-    const bool is_forgotten = forgotten_names.contains(name);
-    if (name.ends_with(kForgottenSuffix) || (!is_forgotten && name.ends_with(kRetiredSuffix))) {
+    // The source may also hold merged forms of the parts that an earlier restart has forgotten.
+    const std::string new_name =
+        name.substr(0, std::min(name.rfind(kRetiredSuffix), name.rfind(kForgottenSuffix))) +
+        (forgotten_names.contains(name) ? kForgottenSuffix : kRetiredSuffix);
+    if (new_name == name) {
       continue;
     }
     if (batches.empty() || batches.back().size() >= kMarkersPerRemoval) {
       batches.push_back({CreateTableLock(namespace_name_, name)});
     }
     batches.back().emplace_back(Remove{marker_namespace_, name, version, /*ignore_missing=*/true});
-    const char* suffix = is_forgotten ? kForgottenSuffix : kRetiredSuffix;
     batches.back().emplace_back(Put{.namespace_name = marker_namespace_,
-                                    .name = name.substr(0, name.rfind(kRetiredSuffix)) + suffix,
+                                    .name = new_name,
                                     .ignore_existing = true,
                                     .is_empty = true});
   }

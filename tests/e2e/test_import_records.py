@@ -141,6 +141,23 @@ def test_restart_does_not_apply_to_returned_parts(
     assert node.list_names(namespace) == ["p0", "p1", "p2", "q"]
 
 
+@pytest.mark.parametrize("prefix", ["p1", "p"])
+def test_restart_of_another_source_retires_forgotten_markers(cluster, namespace, tmp_path, prefix):
+    arguments = ("import", namespace, create_source(tmp_path / "source", "p1", "p2"))
+    merged_source = create_source(tmp_path / "merged", "merged")
+    run_json(cluster, *arguments)
+    for _ in range(2):
+        cluster.run_deed("drop", namespace)
+        run_json(cluster, *arguments, "--restart", "--prefix", prefix)
+        cluster.run_deed("drop", namespace)
+        run_json(cluster, "import", namespace, merged_source, "--restart")
+        run_json(cluster, *arguments, "--if-removed", "skip")
+        assert cluster.nodes[0].list_names(namespace) == ["merged"]
+        run_json(cluster, *arguments, "--if-removed", "import-once", "--prefix", prefix)
+    cluster.run_deed("drop", namespace)
+    assert run_json(cluster, *arguments, "--restart")["copied_parts"] == 2
+
+
 def test_forced_import_marks_its_parts(cluster, namespace, tmp_path):
     publish_parts(cluster.nodes[0], namespace, {"own": {}})
     arguments = ("import", namespace, create_source(tmp_path / "source", "p1", "p2"))
