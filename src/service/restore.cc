@@ -226,6 +226,14 @@ class Restorer {
     const std::vector<pb::RestoreRun> restarts = record_.FindRestartsOfOtherTables();
     const pb::RestoreRun* earlier = record_.FindEarlierRestart();
     const uint64_t earlier_offset = earlier == nullptr ? 0 : earlier->sequence_offset();
+    // A plain restore or a snapshot claims no range, and may have bound parts since the comparison.
+    std::vector<uint64_t> copy_versions{record_.ComputeConflictingRunsDigest()};
+    for (const pb::RestoreHistory& history : drops_.restores) {
+      copy_versions.push_back(history.index());
+    }
+    if (std::exchange(copy_versions_, copy_versions) != copy_versions && sequence_offset_ == 0) {
+      comparison_inputs_.reset();
+    }
     bool is_new_offset = false;
     if (const std::tuple inputs(restarts.size(), earlier_offset, record_.GetImportNoticeVersion());
         std::exchange(comparison_inputs_, inputs) != inputs) {
@@ -551,7 +559,7 @@ class Restorer {
     fence.set_max_copied_sequence(max_sequence);
     fence.set_restored_state_digest(record_.run().undoes_drop() ? 0 : record_.ComputeStateDigest());
     fence.set_restore_record_id(record_.ComputeId());
-    fence.set_excludes_other_restores(needs_proof_);
+    fence.set_excludes_other_restores(needs_proof_ || record_.FixesZeroOffset());
     const Result<Outcome> outcome =
         co_await core_.Commit(std::move(transaction), /*caller=*/nullptr, &fence);
     if (count > 1 && (outcome.ok() ? outcome->reason == Reason::kInvalidManifest
@@ -651,6 +659,7 @@ class Restorer {
   // Of that offset: the number of restarts of other tables, the offset of an earlier restart, and
   // the version of the latest notice of an import.
   std::optional<std::tuple<size_t, uint64_t, std::string>> comparison_inputs_;
+  std::vector<uint64_t> copy_versions_;  // Of the other copies into the target, in PlanSequences.
   // For each selected part, the sequence offset of the unfinished restart that covers it, if any.
   std::vector<std::optional<uint64_t>> restart_offsets_;
   RestoreReport report_;

@@ -488,9 +488,7 @@ std::string RestoreRecord::GetImportNoticeVersion() const {
 }
 
 bool RestoreRecord::MayShareSequences(const pb::RestoreRun& run) const {
-  return run.restarts() && run_.restarts() && run.source_namespace() != run_.source_namespace() &&
-         run.source_namespace() != request_.to_namespace &&
-         run_.source_namespace() != request_.to_namespace;
+  return run.restarts() && run_.restarts() && run.source_namespace() != run_.source_namespace();
 }
 
 std::vector<pb::RestoreRun> RestoreRecord::FindRestartsOfOtherTables() const {
@@ -648,7 +646,8 @@ std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> p
           !run_.restarts() && IsConflicting(run) && !(run.undoes_drop() && run_.undoes_drop());
       // S151: the first transaction of a restart fixes its offset.
       const bool may_share_offset =
-          run_.part_count() == 0 && runs == &unstarted_runs_ && MayShareSequences(run);
+          (run_.part_count() == 0 && runs == &unstarted_runs_ && MayShareSequences(run)) ||
+          (FixesZeroOffset() && !run.restarts() && IsConflicting(run));
       if (name != run_name_ && !run.is_finished() &&
           ((uses_prefix ? MayOverlap(run, request_.prefix)
                         : !index.FindParts(run.prefix_digest()).empty()) ||

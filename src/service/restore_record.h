@@ -109,10 +109,15 @@ class RestoreRecord {
   const pb::RestoreRun* FindEarlierRestart() const;
   // Returns the `prefix_digest` of each other restart of this state that has processed a part.
   std::vector<uint64_t> FindRestartedPrefixes() const;
+  // Returns true if the next transaction is the first of a restart that adds no sequence offset.
+  bool FixesZeroOffset() const {
+    return run_.restarts() && run_.part_count() == 0 && run_.sequence_offset() == 0;
+  }
+  // Changes whenever a run of another state is extended.
+  uint64_t ComputeConflictingRunsDigest() const;
   // Changes with each commit of CreateImportNotice.
   std::string GetImportNoticeVersion() const;
-  // Returns the restarts that have processed a part of another table than this run's and the
-  // target. Returns none if this run restores the target's own state.
+  // Returns the restarts that have processed a part of another table than this run's.
   std::vector<pb::RestoreRun> FindRestartsOfOtherTables() const;
   // For a run that has processed no part. Required after each SelectRun.
   void set_sequence_offset(uint64_t offset) { run_.set_sequence_offset(offset); }
@@ -151,7 +156,6 @@ class RestoreRecord {
   bool MayShareSequences(const pb::RestoreRun& run) const;
   // Returns true if `run` may bind the rows of this run's parts under other names.
   bool IsConflicting(const pb::RestoreRun& run) const;
-  uint64_t ComputeConflictingRunsDigest() const;
   Result<pb::RestoreRun> CreateRun(const RestoreReport& point, pb::DropFence fence) const;
   Task<Result<const StoredRun*>> FindContinuedRun();
   Task<Result<bool>> ShouldRequireProcessedNames();

@@ -154,6 +154,56 @@ TEST_P(RestoredSequenceTest, ARevisionFarAheadOfItsSourceRaisesNoSequence) {
   EXPECT_LT(InsertPart("target", "own"), 1'000'000'000);
 }
 
+TEST_P(RestoredSequenceTest, ARestartOfTheOwnStateAvoidsTheRangeOfAnUnfinishedRestart) {
+  FillSource(1'000'000);
+  InsertPart("target", "dropped", ListSequences("source").rbegin()->second);
+  const OperationId drop_id = Commit(*node_, {{Drop{"target"}}}).operation_id;
+  RestoreRequest request = CreateRequest("source", "target");
+  request.keeps_existing = request.restarts = true;
+  ASSERT_TRUE(RestoreBatch(request));
+  RestoreTable({.namespace_name = "target",
+                .to_namespace = "target",
+                .before = drop_id,
+                .keeps_existing = true,
+                .restarts = true});
+  RestoreTable(request);
+  const auto sequences = ListSequences("target");
+  const auto values = std::views::values(sequences);
+  EXPECT_EQ(std::set(values.begin(), values.end()).size(), kPartCount + 1);
+}
+
+TEST_P(RestoredSequenceTest, AnUndoOrASnapshotAtTheStartOfARestartRepeatsNoSequence) {
+  const auto start_restore = [&](sim::SimNode& node, RestoreRequest request) {
+    return SpawnFuture(
+        node.tasks(), RestoreParts(node.runtime(), node.core(), {}, std::move(request), kNoDeadline,
+                                   SourceAccess::kWrite));
+  };
+  for (uint64_t round = 1; round <= 60; ++round) {
+    for (const char* table : {"source", "target", "third"}) {
+      ASSERT_THAT(Commit(*node_, {{Drop{table}}}), IsCommitted());
+      InsertPart(table, table, round * 1'000'000'000'000);
+    }
+    const OperationId drop_id = Commit(*node_, {{Drop{"target"}}}).operation_id;
+    RestoreRequest request = CreateRequest("source", "target");
+    request.keeps_existing = request.restarts = true;
+    const auto restart = start_restore(*node_, request);
+    cluster_.scheduler().RunFor(static_cast<int>(round) * 5ms);
+    if (round % 2 == 0) {  // Either may be refused.
+      std::ignore = Commit(*other_node_, {{Snapshot{"third", "target"}}});
+    } else {
+      const auto undo = start_restore(*other_node_, {.namespace_name = "target",
+                                                     .to_namespace = "target",
+                                                     .before = drop_id,
+                                                     .keeps_existing = true});
+      std::ignore = other_node_->Run(undo.Take());
+    }
+    ASSERT_TRUE(node_->Run(restart.Take()).ok());
+    const auto sequences = ListSequences("target");
+    const auto values = std::views::values(sequences);
+    EXPECT_EQ(std::set(values.begin(), values.end()).size(), sequences.size()) << round;
+  }
+}
+
 TEST_P(RestoredSequenceTest, AWriteAtTheStartOfARestoreRepeatsNoSequence) {
   for (Duration delay = 0ms; delay < 80ms; delay += 8ms) {
     for (const bool restarts : {false, true}) {
