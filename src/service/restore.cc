@@ -14,6 +14,7 @@
 #include "catalog/listing.h"
 #include "catalog/token_codec.h"
 #include "deed/limits.h"
+#include "node/node_components.h"
 #include "node/restored_properties.h"
 #include "routing/outcomes/outcome_decoding.h"
 #include "runtime/backoff.h"
@@ -246,7 +247,11 @@ class Restorer {
       DEED_CO_ASSIGN_OR_RETURN(others.claimed_ranges,
                                co_await ListImportRanges(runtime_, core_, request_, drops_));
       for (const pb::RestoreRun& run : restarts) {
-        if (MayBindSequences(run, drops_)) {
+        if (!MayBindSequences(run, drops_)) {
+          continue;
+        }
+        DEED_CO_ASSIGN_OR_RETURN(const bool is_other_table, co_await MayCopyOtherTable(run));
+        if (is_other_table) {
           others.claimed_ranges.push_back(GetSequenceRange(run));
         }
       }
@@ -255,6 +260,22 @@ class Restorer {
     }
     record_.set_sequence_offset(sequence_offset_);
     co_return is_new_offset;
+  }
+
+  // S153: a transfer between two states of one namespace has given its name to another table.
+  Task<Result<bool>> MayCopyOtherTable(const pb::RestoreRun& run) {
+    if (run.source_namespace() != request_.namespace_name) {
+      co_return true;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
+                             co_await core_.components().sharded_reader.ReadProperties(
+                                 request_.namespace_name, GetDeadline()));
+    const auto precedes_transfer = [&](const pb::RevisionToken& revision) {
+      return !revision.shards().empty() &&
+             revision.shards(0).position().index() <= properties.base_index();
+    };
+    co_return properties.base_index() > 0 &&
+        (precedes_transfer(run.revision()) || precedes_transfer(record_.run().revision()));
   }
 
   // The restores of all prefixes of another table should find the same offset.

@@ -488,7 +488,7 @@ std::string RestoreRecord::GetImportNoticeVersion() const {
 }
 
 bool RestoreRecord::MayShareSequences(const pb::RestoreRun& run) const {
-  return run.restarts() && run_.restarts() && run.source_namespace() != run_.source_namespace();
+  return run.restarts() && run_.restarts() && !HaveSameState(run, run_);
 }
 
 std::vector<pb::RestoreRun> RestoreRecord::FindRestartsOfOtherTables() const {

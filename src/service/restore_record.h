@@ -117,7 +117,8 @@ class RestoreRecord {
   uint64_t ComputeConflictingRunsDigest() const;
   // Changes with each commit of CreateImportNotice.
   std::string GetImportNoticeVersion() const;
-  // Returns the restarts that have processed a part of another table than this run's.
+  // Returns the restarts that have processed a part of another state. One with the same source
+  // namespace is of another table only after a rename or an exchange.
   std::vector<pb::RestoreRun> FindRestartsOfOtherTables() const;
   // For a run that has processed no part. Required after each SelectRun.
   void set_sequence_offset(uint64_t offset) { run_.set_sequence_offset(offset); }

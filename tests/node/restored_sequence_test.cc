@@ -172,6 +172,31 @@ TEST_P(RestoredSequenceTest, ARestartOfTheOwnStateAvoidsTheRangeOfAnUnfinishedRe
   EXPECT_EQ(std::set(values.begin(), values.end()).size(), kPartCount + 1);
 }
 
+TEST_P(RestoredSequenceTest, RestartsOfTwoTablesThatHadOneNameRepeatNoSequence) {
+  FillSource(1'000'000);
+  InsertPart("third", "exchanged", ListSequences("source").rbegin()->second);
+  RestoreRequest first = CreateRequest("source", "target");
+  first.keeps_existing = first.restarts = true;
+  ASSERT_TRUE(RestoreBatch(first));
+  ASSERT_THAT(Commit(*node_, {{ExchangeNamespaces{"source", "third"}}}), IsCommitted());
+  RestoreRequest second = CreateRequest("source", "target");
+  second.keeps_existing = second.restarts = true;
+  RestoreTable(second);
+  EXPECT_GT(ListSequences("target").at("exchanged"), ListSequences("source").at("exchanged"));
+}
+
+TEST_P(RestoredSequenceTest, RestartsOfTwoStatesOfOneTableKeepTheirSequences) {
+  FillSource(1'000'000);
+  RestoreRequest first = CreateRequest("source", "target");
+  first.keeps_existing = first.restarts = true;
+  ASSERT_TRUE(RestoreBatch(first));
+  InsertPart("source", "later");
+  RestoreRequest second = CreateRequest("source", "target");
+  second.keeps_existing = second.restarts = true;
+  RestoreTable(second);
+  EXPECT_EQ(ListSequences("target"), ListSequences("source"));
+}
+
 TEST_P(RestoredSequenceTest, AnUndoOrASnapshotAtTheStartOfARestartRepeatsNoSequence) {
   const auto start_restore = [&](sim::SimNode& node, RestoreRequest request) {
     return SpawnFuture(
