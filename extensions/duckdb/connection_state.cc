@@ -57,6 +57,7 @@ class ConnectionState : public ClientContextState {
 
   bool has_started_planning() const { return has_started_planning_; }
   bool is_import_creation() const { return is_import_creation_; }
+  void RecordCommit() { has_committed_ = true; }
   void RecordFailedCommit() { must_throw_error_ = is_relation_; }
 
   // DuckDB calls this before it plans a statement, but not before it binds a relation.
@@ -112,6 +113,7 @@ class ConnectionState : public ClientContextState {
     if (context.transaction.IsAutoCommit()) {
       is_adbc_transaction_ = context.GetCurrentQuery() == kAdbcBeginQuery;
     }
+    has_committed_ = must_throw_error_ = false;
     is_flushing_ = IsAppenderFlush(context);
     if (IsShell(context)) {
       const std::string& query = context.GetCurrentQuery();
@@ -145,6 +147,14 @@ class ConnectionState : public ClientContextState {
       context.ActiveTransaction().GetTransaction(*pool);  // So that a further COMMIT fails.
       is_adbc_transaction_ = is_reopened_ = true;
     }
+    if (std::exchange(has_committed_, false) && error && error->HasError()) {
+      *error = ErrorData(ExceptionType::TRANSACTION,
+                         "deed_committed: the transaction has committed in the deed database, so "
+                         "do not repeat it. DuckDB has then rejected its changes of temporary "
+                         "tables: " +
+                             error->RawMessage());
+      must_throw_error_ = is_relation_;
+    }
     may_be_relation_ = is_relation_ = false;
     if (std::exchange(must_throw_error_, false) && error && error->HasError()) {
       error->Throw();
@@ -158,6 +168,7 @@ class ConnectionState : public ClientContextState {
   bool is_reopened_ = false;                       // And it has run no statement.
   shared_ptr<AttachedDatabase> rolled_back_pool_;  // By the running statement.
   bool is_flushing_ = false;                       // That statement is the INSERT of an appender.
+  bool has_committed_ = false;  // That statement has committed changes of a pool.
   bool may_be_relation_ = false;
   bool is_relation_ = false;
   bool must_throw_error_ = false;    // That relation's commit has failed.
@@ -193,6 +204,8 @@ void RegisterConnectionStates(DatabaseInstance& instance) {
     GetConnectionState(*context);
   }
 }
+
+void ReportCommit(ClientContext& context) { GetConnectionState(context).RecordCommit(); }
 
 void ReportFailedCommit(ClientContext& context) {
   GetConnectionState(context).RecordFailedCommit();

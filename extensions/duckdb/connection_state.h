@@ -11,6 +11,10 @@ namespace duckdb::deedstore {
 // would commit on its own. Such a connection gets an aborted transaction, which ROLLBACK ends.
 void RegisterConnectionStates(DatabaseInstance& instance);
 
+// Makes a later error of the running statement state that the pool has committed. The commit of the
+// temporary tables follows, and can fail while it fills an index or runs out of memory.
+void ReportCommit(ClientContext& context);
+
 // Python's `insert_into` and `create` discard the result of their statement, which has the error of
 // its commit. If the running statement is a relation, this makes it throw that error at its end.
 void ReportFailedCommit(ClientContext& context);

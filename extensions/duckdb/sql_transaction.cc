@@ -8,6 +8,7 @@
 #include "duckdb/transaction/meta_transaction.hpp"
 #include "extensions/duckdb/appender_guard.h"
 #include "extensions/duckdb/commit_statement.h"
+#include "extensions/duckdb/connection_state.h"
 #include "extensions/duckdb/pool_catalog.h"
 #include "extensions/duckdb/row_writer.h"
 #include "extensions/duckdb/table_entry.h"
@@ -387,6 +388,7 @@ void SqlTransaction::Commit() {
     ThrowMissingIdentity(*identity_requirements_.at(*outcome.mutation_index));
   }
   CheckOutcome(outcome, catalog_.GetName());
+  ReportCommit(client_);
   for (const auto& [namespace_name, state] : tables_) {
     if (state.pause) {
       state.pause->ConfirmRelease();

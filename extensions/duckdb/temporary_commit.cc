@@ -48,7 +48,7 @@ void CheckNewIndexes(DuckTransaction& transaction, DataTable& table) {
 
 void CheckTemporaryCommit(Transaction& temporary) {
   auto& transaction = temporary.Cast<DuckTransaction>();
-  // Without DDL, each statement has made all checks, since no other connection sees these tables.
+  // Both errors need DDL of this transaction, since no other connection sees these tables.
   if (!transaction.GetUndoProperties().has_catalog_changes) {
     return;
   }

@@ -6,7 +6,7 @@
 namespace duckdb::deedstore {
 
 // Throws if DuckDB may reject the commit of `temporary`, the transaction of the temporary tables.
-// It changes nothing.
+// It changes nothing. ReportCommit covers the errors that it cannot predict.
 void CheckTemporaryCommit(Transaction& temporary);
 
 }  // namespace duckdb::deedstore

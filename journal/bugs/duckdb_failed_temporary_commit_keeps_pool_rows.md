@@ -7,6 +7,6 @@
 - **Failed attempt:** Running the first step of DuckDB's commit early found exactly the duplicate keys, but [corrupted strings](duckdb_conflict_corrupts_temporary_strings.md).
 - **Rejected:** Refusing every transaction with both an `ALTER TABLE` and a change of rows, which would include the valid `ALTER` before an `UPDATE`.
 - **Cost:** Two transactions that DuckDB accepts are refused if they also write a pool: one that adds a unique index or a primary key after an insert without duplicates, and one that alters a table after an `UPDATE` that changes no value.
-- **Limit:** DuckDB's commit of the temporary tables could still run out of memory after the pool's. No test has shown that.
+- **Limit:** [Other errors](duckdb_temporary_index_fails_after_pool_commit.md) of the temporary tables still follow the pool's commit, and state it.
 - **Check:** In 1,600 random transactions with 31 kinds of statements on temporary tables, 40% of them with a conflict, the outcome and the tables equalled those of DuckDB alone, except for that cost. So they did in 448 with strings and nested types.
 - **Tests:** `test_failed_commit_of_temporary_tables_keeps_the_pool` and `test_conflict_rolls_back_the_rows_and_indexes_of_temporary_tables`.

@@ -56,6 +56,18 @@ def test_failed_commit_of_temporary_tables_keeps_the_pool(process, staging_sql, 
     assert [process.run_sql(f"FROM {table}") for table in ("t", "staging")] == [[], [[1]]]
 
 
+@pytest.mark.parametrize("pragma", ["enable_optimizer", "disable_optimizer"])
+def test_error_of_temporary_tables_states_the_commit_of_the_pool(process, pragma):
+    process.run_sql(f"PRAGMA {pragma}; CREATE TEMP TABLE staging (text VARCHAR)")
+    process.run_sql("CREATE INDEX numbers ON staging ((text::INT))")
+    process.run_sql("BEGIN; INSERT INTO t VALUES (1); INSERT INTO staging VALUES ('x')")
+    with pytest.raises(SqlError, match="deed_committed.*Could not convert"):
+        process.run_sql("COMMIT")
+    assert [process.run_sql(f"FROM {table}") for table in ("t", "staging")] == [[[1]], []]
+    with pytest.raises(SqlError, match="^Constraint Error"):
+        process.run_sql("INSERT INTO t VALUES (2); INSERT INTO t VALUES (NULL)")
+
+
 def test_repetition_after_a_conflict_keeps_the_strings_of_temporary_tables(process, attach):
     process.run_sql("CREATE TEMP TABLE staging AS SELECT 'a' AS name")
     transaction_sql = """BEGIN; CREATE TEMP TABLE other (id INT PRIMARY KEY);
