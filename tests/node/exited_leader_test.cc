@@ -1,4 +1,5 @@
 // The TTLs of a leader that has exited end, and no read seals the log of a paused one (S143).
+#include "node/node_components.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -67,6 +68,27 @@ TEST_F(ExitedLeaderTest, AReadEndsATtlThatGossipHasNotSpread) {
 
 TEST_F(ExitedLeaderTest, AReadEndsATtlAfterACrashOfAllServers) {
   PutMarkers(6s);
+  cluster_.CrashNode(*leader_);
+  cluster_.CrashNode(*reader_);
+  reader_ = &cluster_.StartNode("replacement");
+  ExpectReadToEndOverdueTtl();
+}
+
+TEST_F(ExitedLeaderTest, AReadEndsATtlInACatalogRunAfterACrashOfAllServers) {
+  cluster_.CloseNode(*leader_);
+  cluster_.default_config().tuning.leader.catalog.flush_bytes = 4096;
+  leader_ = &cluster_.StartNode("flushing-leader");
+  PutMarker("a", 12s);
+  Transaction puts;
+  for (int index = 0; index < 1000; ++index) {
+    puts.mutations.emplace_back(
+        Put{.namespace_name = "a", .name = fmt::format("part{}", index), .is_empty = true});
+  }
+  ASSERT_THAT(Commit(*leader_, puts), IsCommitted());
+  cluster_.scheduler().RunFor(8s);
+  const NamespaceState& state = leader_->core().components().own_log.Find(ShardId("a"))->state();
+  ASSERT_TRUE(state.expiry_index().entries().empty());
+  ASSERT_EQ(ResolveMarker("a"), StatusCode::kOk);
   cluster_.CrashNode(*leader_);
   cluster_.CrashNode(*reader_);
   reader_ = &cluster_.StartNode("replacement");

@@ -47,11 +47,12 @@ std::optional<pb::Reply> InterceptRead(const NamespaceState& state, const pb::Re
   return ShardControl(request.namespace_name(), state).InterceptRead(request, state);
 }
 
-// S143: a working leader would have removed such a part.
+// S143: a working leader would have removed such a part. The time of a catalog run may be that of a
+// part that has been removed, which costs only the takeover from a leader that has exited.
 bool HasOverduePart(const ShardId& id, const NamespaceState& state, const WallClocks& clocks) {
-  const ExpiryIndex::Entries& entries = state.expiry_index().entries();
-  return !entries.empty() && !IsInternalNamespace(id.namespace_name()) &&
-         entries.begin()->first + WallClocks::kMaxLagMs <= clocks.GetLowerBoundMs();
+  const uint64_t expiry_time_ms = state.GetMinExpiryTimeMs();
+  return expiry_time_ms != UINT64_MAX && !IsInternalNamespace(id.namespace_name()) &&
+         expiry_time_ms + WallClocks::kMaxLagMs <= clocks.GetLowerBoundMs();
 }
 
 }  // namespace
