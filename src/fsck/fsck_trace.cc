@@ -325,16 +325,22 @@ class Tracer {
       RecordTransferIntent(group, loader.state(), result);
       return group.SelectTable(result.name());
     };
+    const auto count_part = [&](const SerializedPart& part) {
+      result.set_logical_bytes(result.logical_bytes() + part.GetFields().content.size);
+      result.set_part_count(result.part_count() + 1);
+    };
     const auto add_parts = [&](std::vector<PartPointer> parts) {
       for (PartPointer& part : parts) {
         counts_.AddReachablePart(part->Decode());
         if (part->name().starts_with(kIntentPrefix) || part->name().starts_with(kDecisionPrefix)) {
           summary_.transaction_parts.emplace(result.name(), std::move(part));
+        } else if (part->name().starts_with(kStagedPrefix) &&
+                   group.IsTransferDecided(ParseTryId(part->name()))) {
+          count_part(*part);  // The source of the transfer no longer counts it.
         } else if (!IsInternalName(part->name()) &&
                    loader.state().part_table().FindDropPosition(*part) == 0) {
           placement.CheckPart(*part);
-          result.set_logical_bytes(result.logical_bytes() + part->GetFields().content.size);
-          result.set_part_count(result.part_count() + 1);
+          count_part(*part);
         }
       }
       return counts_.Flush();

@@ -457,7 +457,7 @@ TEST_F(TransferTest, FsckAppliesTheIntentOfADecidedTransfer) {
       checker.Run(CheckPool(checker.pool(), PoolSettings().member_shard_count, {}, 30s));
   ASSERT_TRUE(report.ok()) << report.status().message();
   EXPECT_EQ(report->problem_count, 0);
-  EXPECT_GE(report->part_count, 1500);  // The count omits the parts that are only staged.
+  EXPECT_EQ(report->part_count, 502 + 1002);
   nodes_ = {&cluster_.StartNode("successor")};
   EXPECT_EQ(ListInfos("a").size(), 502);
   EXPECT_EQ(ListInfos("b").size(), 1002);
