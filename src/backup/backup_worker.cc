@@ -19,7 +19,8 @@ namespace {
 bool MayPassWithTime(const Status& error) {
   const StatusCode code = error.code();
   return IsTransient(code) || code == StatusCode::kExpired || code == StatusCode::kCorrupt ||
-         error.GetDetail<SourceUpdateInProgress>() != nullptr;
+         error.GetDetail<SourceUpdateInProgress>() != nullptr ||
+         error.GetDetail<ViewLimitReached>() != nullptr;
 }
 
 }  // namespace

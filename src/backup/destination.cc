@@ -333,7 +333,8 @@ Task<Status> Destination::RetainState(std::string namespace_name) const {
     co_return MakeError(view.code(),
                         "cannot keep the previous state in the destination: {}; release some of "
                         "them, and shorten --undo-period",
-                        view.status().message());
+                        view.status().message())
+        .WithDetail(ViewLimitReached{});
   }
   co_return view.status();
 }

@@ -55,6 +55,10 @@ Status CheckClaimedSource(Attributes claim, const std::string& pool_id,
 Task<Status> CheckBackupOfSource(const NodeClient& pool, const NodeClient& source,
                                  const SourceLocation& location);
 
+// The detail of an error that ends with the lease of a view. A takeover restarts the leases (S66),
+// so a follower with a short interval can reach the limit of views despite a valid undo period.
+struct ViewLimitReached {};
+
 class Destination {
  public:
   // See BackupOptions for `undo_period`.

@@ -195,6 +195,28 @@ def test_recovery_ends_a_follower_and_needs_no_other_step(source, backup):
     assert b"is no backup" in source.run_deed("recover", exit_code=1).stderr
 
 
+def test_follower_waits_at_the_view_limit_of_the_backup(source, backup):
+    publish_parts(source.nodes[0], "t", {"first": {"data": b"1"}})
+    run_json(source, *backup.command)
+    with backup.start_node() as node:
+
+        def open_view(_):
+            path = "/v1/namespaces/t/views?lease_ms=3600000"
+            return send_request(node.url, "POST", path).expect(200).json["view_id"]
+
+        with ThreadPoolExecutor(64) as executor:
+            view_ids = list(executor.map(open_view, range(10_000)))
+        publish_parts(source.nodes[0], "t", {"second": {"data": b"2"}})
+        assert b"10000 open views" in source.run_deed(*backup.command, exit_code=2).stderr
+        with run_workers(source, backup, 1, *FOLLOW_OPTIONS) as (follower,):
+            message = next(line for line in follower.stderr if b"10000 open views" in line)
+            assert b"the run has failed, and is repeated" in message
+            assert list(read_parts(node, "t")) == ["first"]
+            backup.run_deed("view", "release", "t", view_ids[0])
+            assert json.loads(follower.stdout.readline())["parts"] == 2
+        assert list(read_parts(node, "t")) == ["first", "second"]
+
+
 def test_interval_must_bound_the_number_of_views(source, backup):
     result = source.run_deed(*backup.command, "--follow", "--interval", 1, exit_code=2)
     assert b"at most 9000 times --interval" in result.stderr
