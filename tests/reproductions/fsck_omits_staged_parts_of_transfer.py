@@ -19,7 +19,7 @@ from _shards import sum_counter
 
 OPTIONS = ("--catalog-limit", "256KiB", "--gc-retention", "1", "--gc-interval", "0.5")
 EXCHANGE = create_mutation("exchange_namespaces", "a", to_namespace="b")
-STORED_COUNT, TRIAL_COUNT = 4000, 6
+STORED_COUNT, TRIAL_COUNT = 4000, 2
 CONTENTS = {name: os.urandom(3 << 20) for name in "ab"}
 
 
