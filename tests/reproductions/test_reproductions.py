@@ -82,9 +82,21 @@ def test_product_behaves(name, tmp_path):
 
 
 @pytest.mark.in_ci
-def test_each_open_bug_has_a_script_and_a_known_issue():
-    known_issues = (REPOSITORY / "README.md").read_text().partition("## Known issues")[2]
-    assert [title for title in KNOWN_BUGS["open"] if f"**{title}" not in known_issues] == []
+def test_known_issues_and_open_bugs_match():
+    section = (REPOSITORY / "README.md").read_text().split("\n## Known issues")[1].split("\n## ")[0]
+    issues = [line[2:].removeprefix("**") for line in section.splitlines() if line.startswith("- ")]
+    titles = tuple(
+        title
+        for table_name in ("open", "open_tests", "open_load_targets")
+        for title, test_ids in KNOWN_BUGS[table_name].items()
+        if test_ids
+    )
+    assert [issue for issue in issues if not issue.startswith(titles)] == []
+    assert [title for title in titles if not any(issue.startswith(title) for issue in issues)] == []
+
+
+@pytest.mark.in_ci
+def test_each_listed_script_exists():
     assert sorted({*OPEN_BUGS, *KNOWN_BUGS["needs_idle_machine"]} - {*SCRIPT_NAMES}) == []
 
 
