@@ -119,9 +119,10 @@ struct NodeOptions {
   uint64_t cache_directory_limit_bytes = uint64_t{10} << 30;
   // A server logs the calls that take longer, with their stages. Zero logs none.
   std::chrono::milliseconds slow_request_threshold = std::chrono::seconds(1);
-  // Bound on all memory of the node, at least 256 MiB. Every budget follows from it, and so does
-  // each of the buffer, cache and catalog limits that has its default value. Default: half of the
-  // limit of the process's cgroup, and at most 2 GiB, at which those three have their defaults.
+  // Bound on the node's resident memory, at least 256 MiB; docs/operations.md (Memory) lists what
+  // it does not cover. Every budget follows from it, and so does each of the buffer, cache and
+  // catalog limits that has its default value. Default: half of the limit of the process's cgroup,
+  // and at most 2 GiB, at which those three have their defaults.
   uint64_t memory_limit_bytes = 0;
 };
 

@@ -30,8 +30,9 @@ struct PartInfo {
   uint64_t commit_time_ms = 0;  // The leader's wall clock; informational.
   // Set only by a listing or a feed call with `include_attributes`. A Part has its own field.
   std::optional<Attributes> attributes = {};
-  // Unique within the namespace, with gaps. It rises in commit order within each shard key. A
-  // snapshot, a restore, a backup and an import keep that of their source; see Put::sequence.
+  // Unique within the namespace, with gaps, unless a copy or a stated sequence repeats one. It
+  // rises in commit order within each shard key. A snapshot, a restore, a backup and an import keep
+  // that of their source; see Put::sequence.
   uint64_t sequence = 0;
   uint64_t ttl_ms = 0;  // See Put::ttl.
 };
