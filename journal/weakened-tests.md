@@ -307,3 +307,9 @@ Four model-run testers who wrote none of these changes have checked them. They f
 | The history checker's `--zonal` and some scenarios of the simulator | They now cover only the default, `zonal-fallback`. |
 | The mutant `copy_does_not_raise_index` names a unit test | Weaker for the simulator. |
 | The DuckDB generator omits some nested defaults | Slightly weaker. A pool refuses them. |
+
+## Changed with the last fixes of 0.6.0
+
+| Change | Verdict |
+|---|---|
+| `stored_bytes_ratio` of `reclaim_churn`: 1.5 is `missed`, and 2 is enforced | Weaker. It measures how fast garbage is deleted, and is a cost of [asking all witnesses](bugs/sealer_omits_sole_witness.md). The limit on pauses of the deletions is unchanged. |
