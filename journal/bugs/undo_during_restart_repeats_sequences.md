@@ -6,10 +6,10 @@
 
 **Cause.** The restart compared again only after another restart or an import, and its transaction did not exclude other copies.
 
-**Fix (S151).** The first transaction of a restart without an offset requires the unfinished plain runs of other states, and is refused after a new entry in the target's restore history. The restart then compares again.
+**Fix (S151).** The first transaction of a restart without an offset requires the unfinished plain runs of other states, unless both copy the target's own states. If the target was empty, it is refused after a new entry in the restore history, with any offset. The restart then compares again.
 
-**Cost.** That transaction can be refused for as long as another copy keeps committing in the target.
+**Cost.** That transaction can be refused for as long as such a plain restore keeps committing in the target.
 
-**Limit.** A restart that already has an offset does not compare again. Its sequences are at least 2^32 above those that the target had.
+**Limit.** In a target with parts, a restart that has an offset does not compare again. Its sequences are at least 2^32 above those that the target had.
 
-**Tests.** The script, and `RestoredSequenceTest.AnUndoOrASnapshotAtTheStartOfARestartRepeatsNoSequence`.
+**Tests.** The script, and in `RestoredSequenceTest`: `AnUndoOrASnapshotAtTheStartOfARestartRepeatsNoSequence` and `ASnapshotAtTheStartOfARestartWithAnOffsetRepeatsNoSequence`.

@@ -38,6 +38,9 @@ class ImportSequencePlanner {
                    fmt::format("{} {} {} {}", scope_.summary.id, scope_.share.number,
                                scope_.share.count, options_.selection.prefix));
     DEED_CO_RETURN_IF_ERROR(co_await decisions_.ReadTarget());
+    if (max_sequence_ < kSequenceOffsetUnit) {
+      claims_.set_exported_namespace(decisions_.GetLocalSourceNamespace());
+    }
     is_divided_ = scope_.summary.has_shares && !decisions_.is_own_export();
     Backoff backoff(node_.runtime(), 100ms, 2s);
     std::optional<TimePoint> deadline;
@@ -95,20 +98,25 @@ class ImportSequencePlanner {
     Conflict conflict = Conflict::kNone;  // With the offset of `decision`, which must not change.
   };
 
+  bool has_pool_id() const { return !scope_.summary.table_id.starts_with('/'); }
+
   // Without the id of its pool, an export may be from another table of the same name.
   std::string GetClaimingTableId() const {
     const ExportSummary& summary = scope_.summary;
-    return summary.table_id.starts_with('/') ? summary.table_id + " " + summary.id
-                                             : summary.table_id;
+    return has_pool_id() ? summary.table_id : summary.table_id + " " + summary.id;
   }
 
-  static Status MakeOrderError(Conflict conflict, uint64_t offset) {
-    const char* cause =
+  Status MakeOrderError(Conflict conflict, uint64_t offset) const {
+    const std::string cause =
         conflict == Conflict::kClaim
-            ? "an unfinished import or restore may bind the same sequences; finish that one and "
-              "repeat this run"
+            ? fmt::format(
+                  "an unfinished import or restore may bind the same sequences; finish that one, "
+                  "or remove the claim of an abandoned import (prefix {} in namespace {}), and "
+                  "repeat this run",
+                  QuoteText(record_.GetClaimPrefix()), QuoteText(record_.marker_namespace()))
         : conflict == Conflict::kSequence
-            ? "a part would repeat the sequence of another; import into an empty namespace"
+            ? "a part would repeat the sequence of another; first remove the parts that the source "
+              "has dropped, or import into an empty namespace"
             : "a part would follow later ones, which have a lower offset; import into an empty "
               "namespace";
     return MakeError(StatusCode::kPreconditionFailed,
@@ -171,6 +179,7 @@ class ImportSequencePlanner {
     // It then decides for all shares, which may have any sequence in the range.
     bool is_first_share = is_divided_ && scope_.summary.lacks_indexes && !latest.decision;
     uint64_t min_new_sequence = UINT64_MAX;  // Of the pending parts that the namespace lacks.
+    uint64_t max_imported_sequence = 0;      // In the export, of the parts that the namespace has.
     std::ranges::sort(assigned_sequences);
     std::vector<uint64_t> pending_sequences;
     std::vector<uint64_t> later_sequences;  // Of the absent parts of other prefixes.
@@ -183,6 +192,7 @@ class ImportSequencePlanner {
         is_imported = IsImportedSequence(stored->second, part.sequence);
         offset = std::max(offset, is_imported ? stored->second - part.sequence : 0);
         is_first_share = is_first_share && !is_imported;
+        max_imported_sequence = std::max(max_imported_sequence, is_imported ? part.sequence : 0);
         if (is_imported || is_pending) {
           stored_sequences.erase(stored);
         }
@@ -196,6 +206,21 @@ class ImportSequencePlanner {
       if (is_pending && part.has_prefix && !is_imported) {
         min_new_sequence = std::min(min_new_sequence, part.sequence);
       }
+    }
+
+    // An export without a pool id shows by a common part that it is from the same table.
+    if (options_.overwrites && latest.decision && !stored_sequences.empty() &&
+        (has_pool_id() || max_imported_sequence > 0)) {
+      const SequenceRange range{earlier.offset, earlier.offset + earlier.max_sequence};
+      DEED_CO_ASSIGN_OR_RETURN(const bool is_only_source, co_await IsOnlySourceOf(range));
+      // The source has replaced these parts, and its merges may have stated their sequences.
+      std::erase_if(stored_sequences, [&](const auto& entry) {
+        const auto& [name_hash, sequence] = entry;
+        const auto marker = markers.find(name_hash);
+        return is_only_source && marker != markers.end() && !marker->second &&
+               range.Overlaps({sequence - 1, sequence}) &&
+               !std::ranges::binary_search(assigned_sequences, sequence);
+      });
     }
 
     std::ranges::sort(pending_sequences);
@@ -228,7 +253,10 @@ class ImportSequencePlanner {
       co_return comparison;
     }
     // S151: another offset keeps the order only if the new parts follow all that a decision covers.
-    const bool keeps_order = min_new_sequence > earlier.max_sequence;
+    // A restore, a snapshot or an import of version 0.5 has bound its parts without one.
+    const uint64_t max_bound_sequence =
+        std::max(earlier.max_sequence, decisions_.is_own_export() ? 0 : max_imported_sequence);
+    const bool keeps_order = min_new_sequence > max_bound_sequence;
     const Conflict conflict = find_conflict(offset);
     if (!keeps_order && !options_.allows_reorder) {
       comparison.conflict = min_new_sequence <= earlier.max_sequence_of_earlier_offset
@@ -244,13 +272,26 @@ class ImportSequencePlanner {
       co_return comparison;
     }
     comparison.is_new_offset = true;
-    comparison.decision.max_sequence_of_earlier_offset = keeps_order ? earlier.max_sequence : 0;
+    comparison.decision.max_sequence_of_earlier_offset = keeps_order ? max_bound_sequence : 0;
     offset = has_moved ? claimed->decision.offset : offset;
     if (!has_moved || find_conflict(offset) != Conflict::kNone) {
       offset = FindFreeOffset({offset, offset + max_sequence_}, max_used_sequence, claimed_ranges);
     }
     comparison.decision.offset = offset;
     co_return comparison;
+  }
+
+  // Returns true if each listed part with a marker and with a stated sequence in `range` is from an
+  // export of this table. `--first-import` also marks the parts of other origins.
+  Task<Result<bool>> IsOnlySourceOf(SequenceRange range) const {
+    DEED_CO_ASSIGN_OR_RETURN(const bool has_table_marker, co_await record_.BelongsToTable());
+    DEED_CO_ASSIGN_OR_RETURN(const bool has_arrival_marker, co_await record_.HasArrivalMarker());
+    if (!has_table_marker || has_arrival_marker) {
+      co_return false;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const bool has_other_source,
+                             co_await decisions_.HasOtherSource(range));
+    co_return !has_other_source;
   }
 
   uint64_t FindFreeOffset(SequenceRange refused, uint64_t max_used_sequence,

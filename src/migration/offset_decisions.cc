@@ -36,6 +36,30 @@ Task<Status> OffsetDecisions::ReadTarget() {
   co_return Status();
 }
 
+std::string OffsetDecisions::GetLocalSourceNamespace() const {
+  const std::string prefix = pool_id_ + "/";
+  return summary_.table_id.starts_with(prefix) ? summary_.table_id.substr(prefix.size()) : "";
+}
+
+Task<Result<bool>> OffsetDecisions::HasOtherSource(SequenceRange range) const {
+  const std::string own_prefix = GetMarkerPrefix(namespace_name_);
+  bool has_other_source = false;
+  const auto check_marker = [&](const PartInfo& marker) {
+    if (marker.name.contains(kDecisionInfix) && !marker.name.starts_with(own_prefix)) {
+      // The prefixes of all sources have the same size.
+      const std::vector<uint64_t> fields =
+          ParseMarkerFields(marker.name.substr(std::min(own_prefix.size(), marker.name.size())));
+      has_other_source = has_other_source ||
+                         (fields.size() == 6 && range.Overlaps({fields[3], fields[3] + fields[4]}));
+    }
+    return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await node_.VisitParts(GetImportMarkerNamespace(namespace_name_),
+                                {.prefix = GetImportMarkerPrefix(namespace_name_)}, check_marker));
+  co_return has_other_source;
+}
+
 // A part that returns to its own table keeps its sequence, whatever another export has needed.
 std::string OffsetDecisions::GetMarkerPrefix(const std::string& namespace_name) const {
   const std::string& source_id = IsExportOf(namespace_name) ? summary_.id : summary_.table_id;

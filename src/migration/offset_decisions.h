@@ -8,6 +8,7 @@
 
 #include "copy/node_client.h"
 #include "migration/source_parts.h"
+#include "service/sequence_offsets.h"
 
 namespace deed {
 
@@ -41,6 +42,10 @@ class OffsetDecisions {
   Task<Status> ReadTarget();
   // Returns true if the export is from the target's own namespace.
   bool is_own_export() const { return IsExportOf(namespace_name_); }
+  // Returns the exported namespace, or no bytes if it is not known to be in the target's pool.
+  std::string GetLocalSourceNamespace() const;
+  // Returns true if a decision for another source may cover a sequence of `range`.
+  Task<Result<bool>> HasOtherSource(SequenceRange range) const;
 
   // `drop_index` is that of the target's last drop of all names. `has_parts` must be from a listing
   // that precedes this call. An empty target has only a current decision.

@@ -46,24 +46,43 @@ Task<Result<std::vector<SequenceRange>>> SequenceClaims::ListRestartRanges(
   const std::string guard_name = GetRestoreGuardName(
       pool_id, GetRestoreRecordGeneration(record_drops), record_.namespace_name());
   for (bool may_need_notice = !own_names_.empty();; may_need_notice = false) {
-    std::vector<SequenceRange> ranges;
+    std::vector<pb::RestoreRun> restarts;
     bool has_unstarted_restart = false;
     const auto add_run = [&](const PartInfo& part) -> Status {
       DEED_ASSIGN_OR_RETURN(const pb::RestoreRun run, ParseRestoreRun(part));
       if (run.restarts() && run.sequence() == 0) {
         has_unstarted_restart = true;
       } else if (run.restarts() && MayBindSequences(run, drops)) {
-        ranges.push_back(GetSequenceRange(run));
+        restarts.push_back(run);
       }
       return Status();
     };
     DEED_CO_RETURN_IF_ERROR(co_await node_.VisitParts(
         kRestoreNamespace, {.prefix = guard_name, .include_attributes = true}, add_run));
     if (!has_unstarted_restart || !may_need_notice) {
+      std::vector<SequenceRange> ranges;
+      for (const pb::RestoreRun& run : restarts) {
+        DEED_CO_ASSIGN_OR_RETURN(const bool is_same_table, co_await CopiesExportedTable(run));
+        if (!is_same_table) {
+          ranges.push_back(GetSequenceRange(run));
+        }
+      }
       co_return ranges;
     }
     DEED_CO_RETURN_IF_ERROR(RequireCommit(co_await node_.Commit(CreateImportNotice(guard_name))));
   }
+}
+
+// Two ranges that are shorter than kSequenceOffsetUnit overlap only if their offsets are equal.
+Task<Result<bool>> SequenceClaims::CopiesExportedTable(const pb::RestoreRun& run) const {
+  if (run.source_namespace() != exported_namespace_ ||
+      GetMaxSourceSequence(run) >= kSequenceOffsetUnit) {
+    co_return false;
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops, co_await node_.ReadDrops(exported_namespace_));
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
+                           co_await node_.ReadStoredProperties(exported_namespace_));
+  co_return HasHadOneTable(properties, drops);
 }
 
 Task<Status> SequenceClaims::StoreClaim(SequenceRange range, uint64_t index) {

@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "format/restore.pb.h"
 #include "migration/import_record.h"
 
 namespace deed {
@@ -20,6 +22,9 @@ class SequenceClaims {
 
   // `table_id` identifies the exported table, and `run_id` a run and its repetitions.
   void SetRun(const std::string& table_id, const std::string& run_id);
+  // Names the exported namespace, which must be in this pool. The restarts from it then do not
+  // count as those of another table. All sequences of the export must be below kSequenceOffsetUnit.
+  void set_exported_namespace(std::string name) { exported_namespace_ = std::move(name); }
 
   // Returns the ranges of the claims for other tables, and of the unfinished restores with a
   // restart, that follow the last drop of all names in `drops`. If this run has stored a claim,
@@ -33,11 +38,13 @@ class SequenceClaims {
  private:
   std::vector<Mutation> CreateRemovals() const;
   Task<Result<std::vector<SequenceRange>>> ListRestartRanges(const ShardDrops& drops) const;
+  Task<Result<bool>> CopiesExportedTable(const pb::RestoreRun& run) const;
 
   const NodeClient& node_;
   const ImportRecord& record_;
   uint64_t table_digest_ = 0;
   uint64_t run_digest_ = 0;
+  std::string exported_namespace_;
   std::vector<std::string> own_names_;
 };
 

@@ -224,6 +224,7 @@ class Restorer {
     if (!record_.run().restarts() || record_.run().part_count() > 0) {
       co_return false;
     }
+    DEED_CO_RETURN_IF_ERROR(co_await ReadSourceTable());
     const std::vector<pb::RestoreRun> restarts = record_.FindRestartsOfOtherTables();
     const pb::RestoreRun* earlier = record_.FindEarlierRestart();
     const uint64_t earlier_offset = earlier == nullptr ? 0 : earlier->sequence_offset();
@@ -232,26 +233,27 @@ class Restorer {
     for (const pb::RestoreHistory& history : drops_.restores) {
       copy_versions.push_back(history.index());
     }
-    if (std::exchange(copy_versions_, copy_versions) != copy_versions && sequence_offset_ == 0) {
+    if (std::exchange(copy_versions_, copy_versions) != copy_versions &&
+        (sequence_offset_ == 0 || was_target_empty_)) {
       comparison_inputs_.reset();
     }
     bool is_new_offset = false;
     if (const std::tuple inputs(restarts.size(), earlier_offset, record_.GetImportNoticeVersion());
         std::exchange(comparison_inputs_, inputs) != inputs) {
       DEED_CO_RETURN_IF_ERROR(co_await ReserveSourceSequences());
+      PartIterator target(runtime_, core_, request_.to_namespace, {.limit = 1}, request_.timeout);
+      DEED_CO_ASSIGN_OR_RETURN(const PartInfo* first_part, co_await target.SeekTo(""));
+      was_target_empty_ = first_part == nullptr;
       OtherSequences others{.earlier_restart = earlier,
                             .target_index = std::ranges::max(drops_.fence.indexes())};
       if (request_.namespace_name != request_.to_namespace) {
         others.restarted_prefixes = record_.FindRestartedPrefixes();
       }
-      DEED_CO_ASSIGN_OR_RETURN(others.claimed_ranges,
-                               co_await ListImportRanges(runtime_, core_, request_, drops_));
+      DEED_CO_ASSIGN_OR_RETURN(
+          others.claimed_ranges,
+          co_await ListImportRanges(runtime_, core_, request_, record_.run(), drops_));
       for (const pb::RestoreRun& run : restarts) {
-        if (!MayBindSequences(run, drops_)) {
-          continue;
-        }
-        DEED_CO_ASSIGN_OR_RETURN(const bool is_other_table, co_await MayCopyOtherTable(run));
-        if (is_other_table) {
+        if (MayBindSequences(run, drops_)) {
           others.claimed_ranges.push_back(GetSequenceRange(run));
         }
       }
@@ -262,20 +264,24 @@ class Restorer {
     co_return is_new_offset;
   }
 
-  // S153: a transfer between two states of one namespace has given its name to another table.
-  Task<Result<bool>> MayCopyOtherTable(const pb::RestoreRun& run) {
-    if (run.source_namespace() != request_.namespace_name) {
-      co_return true;
+  // S153: a transfer between two states of one namespace has given its name to another table. So
+  // has a drop that a copy follows. This read must follow the load that has found the other state.
+  Task<Status> ReadSourceTable() {
+    if (!record_.HasOtherRestartFromSource()) {
+      co_return Status();
     }
     DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
                              co_await core_.components().sharded_reader.ReadProperties(
                                  request_.namespace_name, GetDeadline()));
-    const auto precedes_transfer = [&](const pb::RevisionToken& revision) {
-      return !revision.shards().empty() &&
-             revision.shards(0).position().index() <= properties.base_index();
-    };
-    co_return properties.base_index() > 0 &&
-        (precedes_transfer(run.revision()) || precedes_transfer(record_.run().revision()));
+    uint64_t index = properties.base_index();
+    // The restore history of the target also has the transactions of these restarts.
+    if (request_.namespace_name != request_.to_namespace) {
+      DEED_CO_ASSIGN_OR_RETURN(const ShardDrops source,
+                               co_await core_.ReadDrops(request_.namespace_name, GetDeadline()));
+      index = std::max(index, FindIndexBeforeRefill(source));
+    }
+    record_.set_max_index_of_earlier_table(index);
+    co_return Status();
   }
 
   // The restores of all prefixes of another table should find the same offset.
@@ -580,7 +586,10 @@ class Restorer {
     fence.set_max_copied_sequence(max_sequence);
     fence.set_restored_state_digest(record_.run().undoes_drop() ? 0 : record_.ComputeStateDigest());
     fence.set_restore_record_id(record_.ComputeId());
-    fence.set_excludes_other_restores(needs_proof_ || record_.FixesZeroOffset());
+    // S151: a snapshot has no run, and needs an empty target. In any other, the restore history
+    // also changes with each merge that states a sequence.
+    fence.set_excludes_other_restores(needs_proof_ ||
+                                      (was_target_empty_ && record_.run().part_count() == 0));
     const Result<Outcome> outcome =
         co_await core_.Commit(std::move(transaction), /*caller=*/nullptr, &fence);
     if (count > 1 && (outcome.ok() ? outcome->reason == Reason::kInvalidManifest
@@ -688,6 +697,7 @@ class Restorer {
   bool is_complete_ = false;
   bool needs_proof_ = false;  // For one of the selected parts (S175).
   bool has_stale_point_ = false;
+  bool was_target_empty_ = false;  // At the last comparison of a restart's sequences.
   // S151. A namespace has assigned the sequences of its own states already.
   bool needs_reservation_ = request_.namespace_name != request_.to_namespace;
   uint64_t bound_count_ = 0;

@@ -17,6 +17,7 @@
 #include "runtime/hash.h"
 #include "service/part_iterator.h"
 #include "service/prefix_index.h"
+#include "service/restored_sequences.h"
 
 namespace deed {
 namespace {
@@ -488,7 +489,21 @@ std::string RestoreRecord::GetImportNoticeVersion() const {
 }
 
 bool RestoreRecord::MayShareSequences(const pb::RestoreRun& run) const {
-  return run.restarts() && run_.restarts() && !HaveSameState(run, run_);
+  const bool may_copy_other_table =
+      run.source_namespace() != run_.source_namespace() ||
+      (max_index_of_earlier_table_ > 0 &&
+       std::min(GetMaxSourceSequence(run), GetMaxSourceSequence(run_)) <=
+           max_index_of_earlier_table_);
+  return run.restarts() && run_.restarts() && !HaveSameState(run, run_) && may_copy_other_table;
+}
+
+bool RestoreRecord::HasOtherRestartFromSource() const {
+  const auto is_other_restart = [this](const StoredRun& stored) {
+    return stored.run.restarts() && stored.run.source_namespace() == run_.source_namespace() &&
+           !HaveSameState(stored.run, run_);
+  };
+  return std::ranges::any_of(runs_, is_other_restart) ||
+         std::ranges::any_of(unstarted_runs_, is_other_restart);
 }
 
 std::vector<pb::RestoreRun> RestoreRecord::FindRestartsOfOtherTables() const {
@@ -644,10 +659,13 @@ std::vector<Mutation> RestoreRecord::CreateMutations(std::span<const PartInfo> p
       // While the rows of each drop return only through its own undo, two undos share no row.
       const bool may_share_rows =
           !run_.restarts() && IsConflicting(run) && !(run.undoes_drop() && run_.undoes_drop());
+      // The target has assigned the sequences of both.
+      const bool are_own_states = run.source_namespace() == request_.to_namespace &&
+                                  request_.namespace_name == request_.to_namespace;
       // S151: the first transaction of a restart fixes its offset.
       const bool may_share_offset =
           (run_.part_count() == 0 && runs == &unstarted_runs_ && MayShareSequences(run)) ||
-          (FixesZeroOffset() && !run.restarts() && IsConflicting(run));
+          (FixesZeroOffset() && !run.restarts() && IsConflicting(run) && !are_own_states);
       if (name != run_name_ && !run.is_finished() &&
           ((uses_prefix ? MayOverlap(run, request_.prefix)
                         : !index.FindParts(run.prefix_digest()).empty()) ||

@@ -117,8 +117,12 @@ class RestoreRecord {
   uint64_t ComputeConflictingRunsDigest() const;
   // Changes with each commit of CreateImportNotice.
   std::string GetImportNoticeVersion() const;
-  // Returns the restarts that have processed a part of another state. One with the same source
-  // namespace is of another table only after a rename or an exchange.
+  // Returns true if a restart of another state of the source namespace is registered.
+  bool HasOtherRestartFromSource() const;
+  // The states of the source namespace up to `index` may be those of other tables, and 0 means
+  // none. Required after each Load that gives such a restart, if this run has processed no part.
+  void set_max_index_of_earlier_table(uint64_t index) { max_index_of_earlier_table_ = index; }
+  // Returns the restarts that have processed a part of a state that may be of another table.
   std::vector<pb::RestoreRun> FindRestartsOfOtherTables() const;
   // For a run that has processed no part. Required after each SelectRun.
   void set_sequence_offset(uint64_t offset) { run_.set_sequence_offset(offset); }
@@ -189,6 +193,7 @@ class RestoreRecord {
   pb::RestoreRun run_;
   std::string run_name_;
   bool is_run_stored_ = false;
+  uint64_t max_index_of_earlier_table_ = 0;
   std::string last_name_;                  // That `run_` has processed.
   std::map<uint64_t, std::string> names_;  // By digest.
 };

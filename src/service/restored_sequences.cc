@@ -8,10 +8,31 @@
 #include "base/names.h"
 #include "catalog/sequence_reservation.h"
 #include "deed/limits.h"
+#include "node/node_components.h"
 #include "routing/writes/operation_validation.h"
 #include "service/import_claims.h"
 
 namespace deed {
+namespace {
+
+// Returns true if `claim` is for an export of the table that `run` restores. Two ranges that are
+// shorter than kSequenceOffsetUnit overlap only if their offsets are equal.
+Task<Result<bool>> IsClaimOfSource(NodeCore& core, const pb::RestoreRun& run, ImportClaim claim,
+                                   TimePoint deadline) {
+  const std::string& name = run.source_namespace();
+  if (claim.table_digest != ComputeNameDigest(core.GetStatus().pool_id + "/" + name) ||
+      std::max(claim.range.max_sequence - claim.range.offset, GetMaxSourceSequence(run)) >=
+          kSequenceOffsetUnit) {
+    co_return false;
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops, co_await core.ReadDrops(name, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const pb::Properties properties,
+      co_await core.components().sharded_reader.ReadProperties(name, deadline));
+  co_return HasHadOneTable(properties, drops);
+}
+
+}  // namespace
 
 uint64_t GetMaxSourceSequence(const pb::RestoreRun& run) {
   uint64_t max_index = 0;  // No sequence exceeds the version index of its part.
@@ -46,9 +67,24 @@ bool MayBindSequences(const pb::RestoreRun& run, const ShardDrops& drops) {
   return !run.is_finished() && !HasDropOfAllNames(drops, run.start_fence());
 }
 
+uint64_t FindIndexBeforeRefill(const ShardDrops& drops) {
+  uint64_t copy_index = 0;
+  for (const pb::RestoreHistory& history : drops.restores) {
+    copy_index = std::max(copy_index, history.index());
+  }
+  return std::max<uint64_t>(std::min(FindLastFullDropIndex(drops), copy_index), 1) - 1;
+}
+
+bool HasHadOneTable(const pb::Properties& properties, const ShardDrops& drops) {
+  return properties.base_index() == 0 && properties.former_names().empty() &&
+         FindIndexBeforeRefill(drops) == 0;
+}
+
 Task<Result<std::vector<SequenceRange>>> ListImportRanges(Runtime& runtime, NodeCore& core,
                                                           const RestoreRequest& request,
+                                                          const pb::RestoreRun& run,
                                                           const ShardDrops& drops) {
+  const bool is_own_state = request.namespace_name == request.to_namespace;
   const std::string prefix = GetImportClaimPrefix(request.to_namespace);
   const uint64_t drop_index = FindLastFullDropIndex(drops);
   PartIterator markers(runtime, core, GetImportMarkerNamespace(request.to_namespace),
@@ -59,7 +95,17 @@ Task<Result<std::vector<SequenceRange>>> ListImportRanges(Runtime& runtime, Node
     for (const PartInfo& marker : page) {
       const std::optional<ImportClaim> claim = ParseImportClaim(marker.name.substr(prefix.size()));
       if (claim && claim->index >= drop_index) {
-        ranges.push_back(claim->range);
+        // The import has compared its sequences with the parts of a later state, or has bound them.
+        if (is_own_state && claim->index < GetMaxSourceSequence(run)) {
+          continue;
+        }
+        DEED_CO_ASSIGN_OR_RETURN(
+            const bool is_of_source,
+            co_await IsClaimOfSource(core, run, *claim,
+                                     runtime.GetTime() + ClampTimeout(request.timeout)));
+        if (!is_of_source) {
+          ranges.push_back(claim->range);
+        }
       }
     }
   }

@@ -6,6 +6,7 @@
 
 #include "deed/view.h"
 #include "format/restore.pb.h"
+#include "format/shards.pb.h"
 #include "service/part_iterator.h"
 #include "service/sequence_offsets.h"
 
@@ -22,10 +23,18 @@ SequenceRange GetSequenceRange(const pb::RestoreRun& run);
 // Returns false if `run` is finished, or if one of `drops`, those of its target, has ended it.
 bool MayBindSequences(const pb::RestoreRun& run, const ShardDrops& drops);
 
+// Returns the greatest version index that both a drop of all names and a copy follow in the
+// namespace with `drops`, or 0. A copy alone may be a merge that states a sequence.
+uint64_t FindIndexBeforeRefill(const ShardDrops& drops);
+// Returns true if the namespace with `properties` and `drops` was never transferred or refilled.
+bool HasHadOneTable(const pb::Properties& properties, const ShardDrops& drops);
+
 // Returns the ranges that imports have claimed in the target of `request` since the last drop of
-// all names in `drops`. A later listing has the parts of the imports that have released theirs.
+// all names in `drops`, if they may have the sequences of other parts than those of the state of
+// `run`. A later listing has the parts of the imports that have released theirs.
 Task<Result<std::vector<SequenceRange>>> ListImportRanges(Runtime& runtime, NodeCore& core,
                                                           const RestoreRequest& request,
+                                                          const pb::RestoreRun& run,
                                                           const ShardDrops& drops);
 
 // Lets the target of `request` assign only sequences above `max_sequence`. A later listing has each

@@ -409,3 +409,25 @@ def test_backup_keeps_sequences(cluster, namespace):
     url = f"s3://deed/backup-of-{namespace}"
     cluster.run_deed("backup", "--to", url, "--prefix", namespace)
     assert list_sequences(cluster, namespace, "--pool", url) == expected
+
+
+@pytest.mark.parametrize("other_origin", ["import", "snapshot", "put"])
+def test_overwriting_import_repeats_no_sequence_of_another_origin(
+    cluster, namespace, tmp_path, other_origin
+):
+    target, other = namespace + ".copy", namespace + ".other"
+    publish_with_sequences(cluster, namespace, {"a": 3000, "b": 2000})
+    publish_with_sequences(cluster, other, {"other": 2000})
+    cluster.run_deed("export", namespace, tmp_path / "export")
+    if other_origin == "snapshot":
+        snapshot = {"type": "snapshot", "namespace": other, "to_namespace": target}
+        cluster.nodes[0].commit(snapshot).expect(200)
+    elif other_origin == "import":
+        cluster.run_deed("export", other, tmp_path / "other")
+        cluster.run_deed("import", target, tmp_path / "other")
+    cluster.run_deed("import", target, tmp_path / "export", "--prefix", "a", "--first-import")
+    if other_origin == "put":
+        publish_with_sequences(cluster, target, {"other": 2000})
+    result = cluster.run_deed("import", target, tmp_path / "export", "--overwrite", exit_code=1)
+    assert b"would repeat the sequence" in result.stderr
+    assert list_sequences(cluster, target) == {"a": 3000, "other": 2000}

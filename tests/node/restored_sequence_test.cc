@@ -7,6 +7,7 @@
 #include "deed/limits.h"
 #include "service/restore.h"
 #include "service/restore_record.h"
+#include "service/sequence_offsets.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -185,12 +186,79 @@ TEST_P(RestoredSequenceTest, RestartsOfTwoTablesThatHadOneNameRepeatNoSequence) 
   EXPECT_GT(ListSequences("target").at("exchanged"), ListSequences("source").at("exchanged"));
 }
 
+TEST_P(RestoredSequenceTest, RestartsOfARefilledSourceRepeatNoSequence) {
+  FillSource(1'000'000);
+  InsertPart("third", "copied", ListSequences("source").rbegin()->second);
+  RestoreRequest first = CreateRequest("source", "target");
+  first.keeps_existing = first.restarts = true;
+  ASSERT_TRUE(RestoreBatch(first));
+  ASSERT_THAT(Commit(*node_, {{Drop{"source"}}}), IsCommitted());
+  ASSERT_THAT(Commit(*node_, {{Snapshot{"third", "source"}}}), IsCommitted());
+  RestoreRequest second = CreateRequest("source", "target");
+  second.keeps_existing = second.restarts = true;
+  RestoreTable(second);
+  EXPECT_GT(ListSequences("target").at("copied"), ListSequences("source").at("copied"));
+}
+
+TEST_P(RestoredSequenceTest, ARestartCommitsBesideMergesThatStateSequences) {
+  FillSource(1'000'000);
+  uint64_t sequence = 2'000'000;
+  InsertPart("target", "merged", sequence);
+  RestoreRequest request = CreateRequest("source", "target");
+  request.keeps_existing = request.restarts = true;
+  bool is_finished = false;
+  const auto put_parts = [&]() -> Task<Status> {
+    while (!is_finished) {
+      Transaction transaction;
+      transaction.mutations.emplace_back(Put{.namespace_name = "target",
+                                             .name = "merged",
+                                             .overwrite = true,
+                                             .is_empty = true,
+                                             .sequence = ++sequence});
+      DEED_CO_RETURN_IF_ERROR((co_await node_->core().Commit(std::move(transaction))).status());
+    }
+    co_return Status();
+  };
+  const auto writer = SpawnFuture(node_->tasks(), put_parts());
+  RestoreTable(request);
+  is_finished = true;
+  EXPECT_TRUE(node_->Run(writer.Take()).ok());
+  EXPECT_EQ(ListSequences("target").size(), kPartCount + 1);
+}
+
+// An unfinished restart causes the offset, although the target is empty.
+TEST_P(RestoredSequenceTest, ASnapshotAtTheStartOfARestartWithAnOffsetRepeatsNoSequence) {
+  FillSource(1'000'000);
+  InsertPart("second", "restarted", 1'000'000);
+  InsertPart("third", "copied", 2 * kSequenceOffsetUnit + 1'000'000);
+  for (int round = 1; round <= 30; ++round) {
+    const std::string target = fmt::format("target{}", round);
+    RestoreRequest request = CreateRequest("source", target);
+    request.keeps_existing = request.restarts = true;
+    ASSERT_TRUE(RestoreBatch(request));
+    for (const PartInfo& part : ListTable(target).parts) {
+      ASSERT_THAT(Commit(*node_, {{Remove{target, part.name}}}), IsCommitted());
+    }
+    request = CreateRequest("second", target);
+    request.keeps_existing = request.restarts = true;
+    const auto restart =
+        SpawnFuture(node_->tasks(), RestoreParts(node_->runtime(), node_->core(), {}, request,
+                                                 kNoDeadline, SourceAccess::kWrite));
+    cluster_.scheduler().RunFor(round * 10ms);
+    std::ignore = Commit(*other_node_, {{Snapshot{"third", target}}});  // It may be refused.
+    ASSERT_TRUE(node_->Run(restart.Take()).ok());
+    auto sequences = ListSequences(target);
+    EXPECT_NE(sequences["copied"], sequences.at("restarted")) << round;
+  }
+}
+
 TEST_P(RestoredSequenceTest, RestartsOfTwoStatesOfOneTableKeepTheirSequences) {
   FillSource(1'000'000);
   RestoreRequest first = CreateRequest("source", "target");
   first.keeps_existing = first.restarts = true;
   ASSERT_TRUE(RestoreBatch(first));
   InsertPart("source", "later");
+  InsertPart("source", "merged", 5'000'000);
   RestoreRequest second = CreateRequest("source", "target");
   second.keeps_existing = second.restarts = true;
   RestoreTable(second);
