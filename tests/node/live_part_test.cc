@@ -6,7 +6,10 @@
 #include <utility>
 #include <vector>
 
+#include "catalog/queries.h"
 #include "cluster_fixture.h"
+#include "format/shard_name.h"
+#include "routing/outcomes/outcome_fanout.h"
 
 namespace deed {
 namespace {
@@ -56,6 +59,39 @@ TEST(LivePartTest, RetriesWaitsAndAbortsFindThePartsOfAllShards) {
                                      &BoundName::version));
     }
     EXPECT_EQ(commit(prefix, outcome.operation_id, "other").reason, Reason::kBelowHorizon);
+  }
+}
+
+// S33: one shard can keep a receipt after the horizon of another has passed its id.
+TEST(LivePartTest, AnEarlyReplyFromALivePartHidesNoReceiptOfAnotherShard) {
+  sim::Cluster cluster;
+  sim::SimNode& node = cluster.StartNode("n0");
+  pb::ShardMap map;
+  map.add_generations()->set_shard_count(2);
+  ShardMapCache maps;
+  maps.Update("t", map);
+  const OperationId id = node.core().CreateOperationId();
+  pb::Reply live_part_reply = MakeReply(pb::Reply::OK);
+  live_part_reply.mutable_receipt()->add_bound_names()->set_name("part");
+  pb::Reply receipt_reply = live_part_reply;
+  receipt_reply.mutable_receipt()->mutable_slot();
+  const auto ask_shards = [&](const Result<pb::Reply>& late_reply) {
+    const auto query = [&](std::string shard_name, uint32_t generation) -> Task<Result<pb::Reply>> {
+      if (shard_name == GetShardName("t", GetShardNumbers(map, generation).front())) {
+        co_return live_part_reply;
+      }
+      co_await Sleep(node.runtime(), 100ms);
+      co_return late_reply;
+    };
+    return node.Run(AskPossibleHomes(node.runtime(), maps, "t", std::string(ViewBytes(id.bytes)),
+                                     query, kNoDeadline));
+  };
+
+  EXPECT_TRUE(ask_shards(receipt_reply)->receipt().has_slot());
+  EXPECT_EQ(ask_shards(Status(StatusCode::kUnavailable, "no leader")).code(),
+            StatusCode::kUnavailable);
+  for (const pb::Reply::Code code : {pb::Reply::BELOW_HORIZON, pb::Reply::NO_RECEIPT}) {
+    EXPECT_EQ(ask_shards(MakeReply(code))->receipt().bound_names_size(), 1);
   }
 }
 

@@ -17,6 +17,7 @@ enum class Rank {
   kAborted,  // Every shard logs the refusal of an abort, so one proves nothing.
   kNoReceipt,
   kBelowHorizon,
+  kLiveParts,  // Proves the commit, but another shard may still have the whole outcome (S33).
   kError,
   kWrongShard,
   kExecuted,  // Only the home can have such a receipt, or the shard of a claim (S48).
@@ -28,6 +29,9 @@ Rank GetRank(const Result<pb::Reply>& reply) {
   }
   switch (reply->code()) {
     case pb::Reply::OK:
+      if (!reply->receipt().has_slot() && !reply->receipt().bound_names().empty()) {
+        return Rank::kLiveParts;
+      }
       return reply->receipt().refusal() == pb::Receipt::ABORTED && !reply->receipt().has_claim()
                  ? Rank::kAborted
                  : Rank::kExecuted;
