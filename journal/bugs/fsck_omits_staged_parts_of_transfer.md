@@ -6,7 +6,7 @@
 
 **Cause.** The trace applies the intent of a decided transfer (S155), so the source no longer counts its resident parts. The target has them as staged parts, whose names are internal, and did not count them either.
 
-Only `part_count` and `logical_bytes` were wrong. The trace adds the references of every part, whatever its name, and `--verify-data` reads staged parts. In the script, `--rebuild-index` and six further rounds kept both blobs also without the fix.
+Only `part_count` and `logical_bytes` were wrong. The trace adds the references of every part, whatever its name, and `--verify-data` reads staged parts. In the script, `--rebuild-index` and six further rounds kept both blobs also without the fix. It shows the wrong count in two of three runs.
 
 **Fix.** The target counts the staged parts of a decided transfer.
 
