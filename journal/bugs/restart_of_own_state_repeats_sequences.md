@@ -8,6 +8,6 @@
 
 **Fix (S151).** It avoids the range of each unfinished restart of another state, unless both have one source name and no transfer of that namespace follows either state (`MayShareSequences`).
 
-**Cost.** Beside such a run, even an abandoned one, a restart of the target's own state gets an offset, so its parts follow all others. So does that of a second state of one table if a later transfer has moved the table.
+**Cost.** Beside such a run, even an abandoned one, a restart of an earlier state of the target gets an offset, so its parts follow all others. So does that of a second state of one table if a later transfer has moved the table.
 
 **Tests.** The script, and in `RestoredSequenceTest`: `ARestartOfTheOwnStateAvoidsTheRangeOfAnUnfinishedRestart`, `RestartsOfTwoTablesThatHadOneNameRepeatNoSequence` and `RestartsOfTwoStatesOfOneTableKeepTheirSequences`.

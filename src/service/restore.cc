@@ -253,7 +253,7 @@ class Restorer {
           others.claimed_ranges,
           co_await ListImportRanges(runtime_, core_, request_, record_.run(), drops_));
       for (const pb::RestoreRun& run : restarts) {
-        if (MayBindSequences(run, drops_)) {
+        if (MayBindSequences(run, drops_) && !IsOwnStateAfter(run.start_fence())) {
           others.claimed_ranges.push_back(GetSequenceRange(run));
         }
       }
@@ -262,6 +262,13 @@ class Restorer {
     }
     record_.set_sequence_offset(sequence_offset_);
     co_return is_new_offset;
+  }
+
+  // A restart that began at `fence` has compared its sequences with the parts of a later state of
+  // its target, or has bound them.
+  bool IsOwnStateAfter(const pb::DropFence& fence) const {
+    return request_.namespace_name == request_.to_namespace && !fence.indexes().empty() &&
+           GetMaxSourceSequence(record_.run()) > std::ranges::max(fence.indexes());
   }
 
   // S153: a transfer between two states of one namespace has given its name to another table. So

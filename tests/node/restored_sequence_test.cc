@@ -186,6 +186,23 @@ TEST_P(RestoredSequenceTest, RestartsOfTwoTablesThatHadOneNameRepeatNoSequence) 
   EXPECT_GT(ListSequences("target").at("exchanged"), ListSequences("source").at("exchanged"));
 }
 
+TEST_P(RestoredSequenceTest, AnOwnStateAfterAnUnfinishedRestartKeepsItsSequences) {
+  FillSource(1'000'000);
+  RestoreRequest first = CreateRequest("source", "target");
+  first.keeps_existing = first.restarts = true;
+  ASSERT_TRUE(RestoreBatch(first));
+  const auto expected = ListSequences("target");
+  const OperationId drop_id = Commit(*node_, {{Drop{"target", "p01"}}}).operation_id;
+  RestoreRequest undo{.namespace_name = "target",
+                      .to_namespace = "target",
+                      .before = drop_id,
+                      .call_id = node_->core().CreateOperationId()};
+  undo.prefix = "p01";
+  undo.keeps_existing = undo.restarts = true;
+  RestoreTable(undo);
+  EXPECT_EQ(ListSequences("target"), expected);
+}
+
 TEST_P(RestoredSequenceTest, RestartsOfARefilledSourceRepeatNoSequence) {
   FillSource(1'000'000);
   InsertPart("third", "copied", ListSequences("source").rbegin()->second);
