@@ -22,20 +22,31 @@ bool IsRunningStatement(ClientContext& context) {
 class GuardedDefault : public CastExpression {
  public:
   GuardedDefault(LogicalType type, unique_ptr<ParsedExpression> value,
-                 std::weak_ptr<void> entry_lifetime)
+                 std::weak_ptr<void> entry_lifetime, std::weak_ptr<void> copy_lifetime)
       : CastExpression(std::move(type), std::move(value)),
-        entry_lifetime_(std::move(entry_lifetime)) {}
+        entry_lifetime_(std::move(entry_lifetime)),
+        copy_lifetime_(std::move(copy_lifetime)) {}
 
   unique_ptr<ParsedExpression> Copy() const override {
     if (entry_lifetime_.expired()) {
       ThrowAutocommitAppender();
     }
-    return make_uniq<GuardedDefault>(cast_type, child->Copy(), entry_lifetime_);
+    return make_uniq<GuardedDefault>(cast_type, child->Copy(), copy_lifetime_, copy_lifetime_);
   }
 
  private:
   std::weak_ptr<void> entry_lifetime_;
+  std::weak_ptr<void> copy_lifetime_;  // The `entry_lifetime_` of each copy.
 };
+
+void SetGuardedDefault(CreateTableInfo& info, std::weak_ptr<void> entry_lifetime,
+                       std::weak_ptr<void> copy_lifetime) {
+  ColumnDefinition& column = info.columns.GetColumnMutable(LogicalIndex(0));
+  auto value = column.HasDefaultValue() ? column.DefaultValue().Copy()
+                                        : make_uniq<ConstantExpression>(Value());
+  column.SetDefaultValue(make_uniq<GuardedDefault>(
+      column.Type(), std::move(value), std::move(entry_lifetime), std::move(copy_lifetime)));
+}
 
 }  // namespace
 
@@ -73,15 +84,14 @@ void CheckShellImport(ClientContext& context) {
 }
 
 void AddAppenderGuard(ClientContext& context, CreateTableInfo& info,
-                      std::weak_ptr<void> entry_lifetime) {
-  if (!context.transaction.IsAutoCommit() || IsRunningStatement(context)) {
-    return;
+                      const std::weak_ptr<void>& entry_lifetime) {
+  if (context.transaction.IsAutoCommit() && !IsRunningStatement(context)) {
+    SetGuardedDefault(info, entry_lifetime, entry_lifetime);
   }
-  ColumnDefinition& column = info.columns.GetColumnMutable(LogicalIndex(0));
-  auto value = column.HasDefaultValue() ? column.DefaultValue().Copy()
-                                        : make_uniq<ConstantExpression>(Value());
-  column.SetDefaultValue(
-      make_uniq<GuardedDefault>(column.Type(), std::move(value), std::move(entry_lifetime)));
+}
+
+void AddAppenderGuardBesideResult(CreateTableInfo& info, std::weak_ptr<void> entry_lifetime) {
+  SetGuardedDefault(info, std::move(entry_lifetime), /*copy_lifetime=*/{});
 }
 
 }  // namespace duckdb::deedstore

@@ -28,6 +28,10 @@ void CheckShellImport(ClientContext& context);
 // and copies its defaults after that transaction has ended. So this gives one column an equivalent
 // default whose copy then throws. `entry_lifetime` must expire with the transaction.
 void AddAppenderGuard(ClientContext& context, CreateTableInfo& info,
-                      std::weak_ptr<void> entry_lifetime);
+                      const std::weak_ptr<void>& entry_lifetime);
+
+// The same for a lookup beside an unread result, whose transaction outlasts the creation of the
+// appender. Only an appender copies a copy of the default, so that second copy throws.
+void AddAppenderGuardBesideResult(CreateTableInfo& info, std::weak_ptr<void> entry_lifetime);
 
 }  // namespace duckdb::deedstore

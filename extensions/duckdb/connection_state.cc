@@ -217,6 +217,10 @@ void CheckTableCreation(ClientContext& context) {
   }
 }
 
+bool HasUnreadAutocommitResult(ClientContext& context) {
+  return context.transaction.IsAutoCommit() && HasExecutor(context);
+}
+
 void CheckRelationWrite(ClientContext& context) {
   // Beside an unread result, a relation is bound in the transaction of that result's statement.
   if (context.transaction.IsAutoCommit() &&

@@ -23,6 +23,9 @@ void ReportFailedCommit(ClientContext& context);
 // refuse only its rows, and a repetition would take the header for a row of the existing table.
 void CheckTableCreation(ClientContext& context);
 
+// Returns true in autocommit mode from the end of a statement's planning to the end of its result.
+bool HasUnreadAutocommitResult(ClientContext& context);
+
 // The `update` and `delete` of a relation ignore the error of their statement. They report only
 // that of an earlier binding, so this throws if the binder runs for one of them in autocommit mode.
 void CheckRelationWrite(ClientContext& context);

@@ -50,6 +50,9 @@ SchemaEntry::Entry SchemaEntry::LookupEntry(CatalogTransaction transaction,
   if (entry != nullptr && IsAppenderFlush(transaction.GetContext())) {
     current.BeginAppenderFlush();
   }
+  if (entry != nullptr && HasUnreadAutocommitResult(transaction.GetContext())) {
+    return current.CreateEntryBesideResult(*entry);
+  }
   return entry;
 }
 

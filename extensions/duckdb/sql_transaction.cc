@@ -71,6 +71,14 @@ TableEntry* SqlTransaction::CreateEntry(std::shared_ptr<const TableDefinition> d
   return entries_.back().get();
 }
 
+TableEntry* SqlTransaction::CreateEntryBesideResult(const TableEntry& entry) {
+  const std::lock_guard lock(mutex_);
+  const auto info = entry.definition()->CreateCatalogInfo(catalog_.schema());
+  AddAppenderGuardBesideResult(*info, lifetime_);
+  entries_.push_back(std::make_unique<TableEntry>(catalog_, *this, *info, entry.definition()));
+  return entries_.back().get();
+}
+
 TableEntry* SqlTransaction::FindTable(const std::string& table_name) {
   const std::lock_guard lock(mutex_);
   return LoadTable(GetNamespaceName(table_name)).entry;

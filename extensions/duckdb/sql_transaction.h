@@ -31,6 +31,8 @@ class SqlTransaction : public Transaction {
   // Entries stay valid until the transaction ends. FindTable returns null for an absent table.
   TableEntry* FindTable(const std::string& table_name);
   std::vector<TableEntry*> ListTables();
+  // Returns a copy of `entry` with AddAppenderGuardBesideResult, which no later lookup returns.
+  TableEntry* CreateEntryBesideResult(const TableEntry& entry);
 
   // The name must be absent.
   TableEntry& CreateTable(TableDefinition definition);
