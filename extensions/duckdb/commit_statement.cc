@@ -12,6 +12,7 @@
 #include "duckdb/planner/operator/logical_extension_operator.hpp"
 #include "duckdb/planner/operator/logical_simple.hpp"
 #include "duckdb/transaction/meta_transaction.hpp"
+#include "extensions/duckdb/connection_state.h"
 #include "extensions/duckdb/pool_catalog.h"
 
 namespace duckdb::deedstore {
@@ -30,7 +31,7 @@ class CommitOperator : public PhysicalTransaction {
     // DuckDB now ends the transaction after the pipeline: with a commit only if that has succeeded.
     transaction.SetAutoCommit(true);
     if (ValidChecker::IsInvalidated(transaction.ActiveTransaction())) {
-      ThrowFailedTransaction();
+      ThrowFailedTransaction(context.client);
     }
     return SourceResultType::FINISHED;
   }
@@ -122,11 +123,6 @@ bool IsTransactionQuery(ClientContext& context, TransactionType type) {
 bool IsRunningCommit(ClientContext& context, const Transaction& transaction) {
   return transaction.active_query != MAXIMUM_QUERY_ID &&
          IsTransactionQuery(context, TransactionType::COMMIT);
-}
-
-void ThrowFailedTransaction() {
-  throw TransactionException(
-      "Nothing was committed, because a statement or an appender of the transaction has failed");
 }
 
 }  // namespace duckdb::deedstore

@@ -24,6 +24,4 @@ bool IsTransactionQuery(ClientContext& context, TransactionType type);
 // DuckDB's own operator.
 bool IsRunningCommit(ClientContext& context, const Transaction& transaction);
 
-[[noreturn]] void ThrowFailedTransaction();
-
 }  // namespace duckdb::deedstore

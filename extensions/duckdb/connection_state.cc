@@ -49,6 +49,11 @@ RebindQueryInfo SelectRebind(const PreparedStatementData& statement,
              : current_rebind;
 }
 
+bool MayHaveCommitted(const std::string& message) {
+  return StringUtil::Contains(message, "deed_unresolved:") ||
+         StringUtil::Contains(message, "deed_committed:");
+}
+
 class ConnectionState : public ClientContextState {
  public:
   // A transaction that precedes the extension has an unknown text.
@@ -57,6 +62,7 @@ class ConnectionState : public ClientContextState {
 
   bool has_started_planning() const { return has_started_planning_; }
   bool is_import_creation() const { return is_import_creation_; }
+  const std::string& previous_commit_error() const { return previous_commit_error_; }
   void RecordCommit() { has_committed_ = true; }
   void RecordFailedCommit() { must_throw_error_ = is_relation_; }
 
@@ -94,6 +100,7 @@ class ConnectionState : public ClientContextState {
 
   void TransactionBegin(MetaTransaction& /*transaction*/, ClientContext& /*context*/) override {
     has_started_planning_ = is_adbc_transaction_ = is_reopened_ = false;
+    previous_commit_error_.clear();
   }
 
   void QueryBegin(ClientContext& context) override {
@@ -141,12 +148,6 @@ class ConnectionState : public ClientContextState {
         context.transaction.HasActiveTransaction() && FindUsedPool(context.ActiveTransaction())) {
       ValidChecker::Invalidate(context.ActiveTransaction(), "The flush of an appender has failed");
     }
-    const shared_ptr<AttachedDatabase> pool = std::move(rolled_back_pool_);
-    if (pool && error && error->HasError()) {
-      context.transaction.SetAutoCommit(false);
-      context.ActiveTransaction().GetTransaction(*pool);  // So that a further COMMIT fails.
-      is_adbc_transaction_ = is_reopened_ = true;
-    }
     if (std::exchange(has_committed_, false) && error && error->HasError()) {
       *error = ErrorData(ExceptionType::TRANSACTION,
                          "deed_committed: the transaction has committed in the deed database, so "
@@ -155,6 +156,17 @@ class ConnectionState : public ClientContextState {
                              error->RawMessage());
       must_throw_error_ = is_relation_;
     }
+    const shared_ptr<AttachedDatabase> pool = std::move(rolled_back_pool_);
+    if (pool && error && error->HasError()) {
+      std::string commit_error = std::exchange(previous_commit_error_, {});
+      if (commit_error.empty() && MayHaveCommitted(error->RawMessage())) {
+        commit_error = error->RawMessage();
+      }
+      context.transaction.SetAutoCommit(false);
+      context.ActiveTransaction().GetTransaction(*pool);  // So that a further COMMIT fails.
+      is_adbc_transaction_ = is_reopened_ = true;
+      previous_commit_error_ = std::move(commit_error);
+    }
     may_be_relation_ = is_relation_ = false;
     if (std::exchange(must_throw_error_, false) && error && error->HasError()) {
       error->Throw();
@@ -162,7 +174,8 @@ class ConnectionState : public ClientContextState {
   }
 
  private:
-  // These three describe the current transaction.
+  // These four describe the current transaction.
+  std::string previous_commit_error_;  // Of the commit that it replaces, if that may have happened.
   bool has_started_planning_ = false;
   bool is_adbc_transaction_ = false;
   bool is_reopened_ = false;                       // And it has run no statement.
@@ -209,6 +222,16 @@ void ReportCommit(ClientContext& context) { GetConnectionState(context).RecordCo
 
 void ReportFailedCommit(ClientContext& context) {
   GetConnectionState(context).RecordFailedCommit();
+}
+
+void ThrowFailedTransaction(ClientContext& context) {
+  if (const std::string& error = GetConnectionState(context).previous_commit_error();
+      !error.empty()) {
+    throw TransactionException("The connection needs a rollback after its previous commit: " +
+                               error);
+  }
+  throw TransactionException(
+      "Nothing was committed, because a statement or an appender of the transaction has failed");
 }
 
 void CheckTableCreation(ClientContext& context) {

@@ -19,6 +19,10 @@ void ReportCommit(ClientContext& context);
 // its commit. If the running statement is a relation, this makes it throw that error at its end.
 void ReportFailedCommit(ClientContext& context);
 
+// Throws the error of a COMMIT of an aborted transaction. If that transaction replaces one that may
+// have committed, the COMMIT is a repetition, and so the error includes that of the first one.
+[[noreturn]] void ThrowFailedTransaction(ClientContext& context);
+
 // Throws if the shell's `.import` creates its table in autocommit mode. CheckShellImport would
 // refuse only its rows, and a repetition would take the header for a row of the existing table.
 void CheckTableCreation(ClientContext& context);

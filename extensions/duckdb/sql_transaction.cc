@@ -356,14 +356,14 @@ void SqlTransaction::FinishAppenderFlush() {
 
 void SqlTransaction::Rollback() {
   if (IsRunningCommit(client_, *this)) {
-    ThrowFailedTransaction();
+    ThrowFailedTransaction(client_);
   }
 }
 
 void SqlTransaction::Commit() {
   const std::lock_guard lock(mutex_);
   if (HasUnfinishedAppenderFlush()) {
-    ThrowFailedTransaction();
+    ThrowFailedTransaction(client_);
   }
   for (const auto& [namespace_name, state] : tables_) {
     // A migration must not miss a row that was written with the earlier definition.
