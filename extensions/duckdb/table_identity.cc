@@ -120,7 +120,9 @@ void CheckFileColumns(const DataPart& part, const child_list_t<LogicalType>& fil
   if (file_columns.size() > definition.columns.size()) {
     ThrowForeignPart(part.info, definition);
   }
-  for (size_t index = 0; index < definition.columns.size(); ++index) {
+  // The id of a table proves the columns of its CREATE TABLE, but each copy can add other ones.
+  const size_t first_index = part.lacks_table_id ? 0 : definition.created_column_count.value_or(0);
+  for (size_t index = first_index; index < definition.columns.size(); ++index) {
     const Column& column = definition.columns[index];
     const bool is_valid = index < file_columns.size()
                               ? file_columns[index].first == column.stored_name &&

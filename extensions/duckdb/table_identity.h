@@ -20,7 +20,8 @@ deed::Put CreateIdentityPut(const std::string& namespace_name, const TableDefini
 
 // Throws IOException if the listing, which has attributes, lacks the table's identity part, or has
 // parts of another table whose columns may differ. The data parts of version 0.5 do not name their
-// table, so a scan also calls CheckFileColumns for each of them.
+// table, and the copies of a table share its id, so a scan also calls CheckFileColumns for each
+// part.
 void CheckIdentity(const std::vector<deed::PartInfo>& listing, const TableDefinition& definition);
 
 // Throws IOException unless `file_columns`, which are those of the part's Parquet file, are the

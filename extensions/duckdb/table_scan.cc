@@ -116,13 +116,12 @@ class PartFileReader : public MultiFileReader {
                     const vector<MultiFileColumnDefinition>& columns,
                     const vector<ColumnIndex>& column_ids, ClientContext& context,
                     optional_ptr<MultiFileReaderGlobalState> state) override {
-    if (const auto part = GetPartFile(data.reader->file).part; part->lacks_table_id) {
-      child_list_t<LogicalType> file_columns;
-      for (const MultiFileColumnDefinition& column : data.reader->GetColumns()) {
-        file_columns.emplace_back(column.name, column.type);
-      }
-      CheckFileColumns(*part, file_columns, *GetScanInfo().source().definition);
+    child_list_t<LogicalType> file_columns;
+    for (const MultiFileColumnDefinition& column : data.reader->GetColumns()) {
+      file_columns.emplace_back(column.name, column.type);
     }
+    CheckFileColumns(*GetPartFile(data.reader->file).part, file_columns,
+                     *GetScanInfo().source().definition);
     // This is the value of the virtual column of the part's index, which must not depend on the
     // filters.
     data.reader->file_list_idx = GetPartFile(data.reader->file).index_in_table;

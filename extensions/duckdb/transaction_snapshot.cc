@@ -196,7 +196,9 @@ bool TransactionSnapshot::FollowMerges(const std::string& namespace_name) {
     return false;
   }
   PartListing listing = pool_.ListParts(namespace_name, /*include_attributes=*/true);
-  if (!HasSameRows(namespace_name, observation.revision, listing.revision)) {
+  // After an ALTER TABLE, the output of a merge has columns that this transaction does not know.
+  if (!HasSameRows(namespace_name, observation.revision, listing.revision) ||
+      !HaveSameVersion(observation.table, pool_.ReadTable(context_, namespace_name))) {
     return false;
   }
   observation.revision = listing.revision;

@@ -332,6 +332,55 @@ def test_parts_of_a_table_with_fewer_columns_are_not_read(store, attach, constra
         process.run_sql("FROM t")
 
 
+def mix_altered_copies(store, process, source_sql, target_sql):
+    """Restores the parts of one copy of t into another copy."""
+    process.run_sql("CREATE TABLE t AS SELECT 1 AS id; DROP TABLE t")
+    for name in ("source", "target"):
+        restore_dropped_table(store, "--to", f"main.{name}")
+    process.run_sql(f"{source_sql}; {target_sql}")
+    view = json.loads(store.run_deed("view", "open", "main.source", "--json").stdout)
+    options = ("--revision", view["revision"], "--keep-existing", "--restart")
+    store.run_deed("restore", "main.source", "--to", "main.target", *options)
+
+
+@pytest.mark.parametrize("column", ["", "other INT", "weight TINYINT"])
+def test_parts_of_a_copy_with_other_added_columns_are_not_read_or_merged(store, attach, column):
+    process = attach("BACKGROUND_MERGES false")
+    source_sql = "ALTER TABLE source ADD weight DOUBLE" + "; INSERT INTO source VALUES (2, 1.5)" * 9
+    mix_altered_copies(store, process, source_sql, column and f"ALTER TABLE target ADD {column}")
+    for sql in ("FROM target", "UPDATE target SET id = 3", "CHECKPOINT db"):
+        with pytest.raises(SqlError, match="of another table"):
+            process.run_sql(sql)
+
+
+def test_parts_of_a_copy_with_the_first_added_columns_are_read(store, attach):
+    process = attach()
+    source_sql = "ALTER TABLE source ADD a INT; INSERT INTO source VALUES (2, 3)"
+    target_sql = "ALTER TABLE target ADD a INT; ALTER TABLE target ADD b INT DEFAULT 4"
+    mix_altered_copies(store, process, source_sql, target_sql)
+    assert process.run_sql("FROM target ORDER BY id") == [[1, None, 4], [2, 3, 4]]
+
+
+def test_added_columns_of_each_type_are_read(attach):
+    process = attach()
+    process.run_sql("CREATE TABLE t (id INT)")
+    types = [row[1] for row in process.run_sql("DESCRIBE FROM test_all_types()")]
+    # A pool stores no UNION, and the text of a large ENUM exceeds the limit of the properties.
+    types = [name for name in types if "UNION" not in name and len(name) < 200]
+    types += ["JSON[]", 'STRUCT("array" INT)[]', "STRUCT(metadata BLOB, value BLOB)"]
+    for index, name in enumerate(types):
+        process.run_sql(f'ALTER TABLE t ADD "Column.{index}" {name}')
+    assert process.run_sql("INSERT INTO t (id) VALUES (1); FROM t") == [[1] + [None] * len(types)]
+
+
+def test_update_conflicts_with_an_added_column_that_a_merge_has_stored(attach):
+    updater, migrator = attach("BACKGROUND_MERGES false"), attach("BACKGROUND_MERGES false")
+    updater.run_sql(TABLES_SQL + "; INSERT INTO t VALUES (1)" * 9 + "; BEGIN; FROM t")
+    migrator.run_sql("ALTER TABLE t ADD other INT; CHECKPOINT db")
+    with pytest.raises(SqlError, match="deed_conflict"):
+        updater.run_sql("UPDATE t SET id = 2; COMMIT")
+
+
 def test_table_without_its_identity_part_names_the_cause(store, attach):
     process = attach()
     process.run_sql(TABLES_SQL)
