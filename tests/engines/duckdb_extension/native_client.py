@@ -101,6 +101,28 @@ def repeat_adbc_transaction(attach_sql):
     return errors
 
 
+def repeat_unresolved_adbc_commit(attach_sql):
+    """Returns the errors of three commits, and of a later failed transaction.
+
+    The caller changes the faults of the store after each prompt, and then sends a line.
+    """
+    connection = AdbcConnection(attach_sql)
+    handle = connection.connection
+    assert not connection.run_sql("INSERT INTO t VALUES (1)")
+    assert not connection.call_adbc(
+        "ConnectionSetOption", handle, "adbc.connection.autocommit", "false"
+    )
+    assert not connection.run_sql("INSERT INTO t VALUES (2)")
+    input("inserted\n")
+    errors = [connection.call_adbc("ConnectionCommit", handle) for _ in range(3)]
+    input("committed\n")
+    assert not connection.call_adbc("ConnectionRollback", handle)
+    assert connection.run_sql("INSERT INTO t VALUES (NULL)")
+    errors.append(connection.call_adbc("ConnectionCommit", handle))
+    connection.close()
+    return errors
+
+
 def destroy_appender_after_rollback(attach_sql):
     return append_text(attach_sql, b"1", b"ROLLBACK")
 
@@ -113,18 +135,48 @@ def commit_appended_row(attach_sql, sql_before_flush):
     return append_text(attach_sql, b"1", sql_before_flush.encode(), commits=True)
 
 
-def append_text(attach_sql, text, sql_before_flush, commits=False):
-    """Appends one row after BEGIN, and returns the error of the flush, or the state of COMMIT."""
+def connect_c_api(attach_sql):
     library = ctypes.CDLL(str(LIBRARY_PATH), os.RTLD_NOW | os.RTLD_GLOBAL)
     library.duckdb_appender_error.restype = ctypes.c_char_p
-    config, database, connection, appender = (ctypes.c_void_p() for _ in range(4))
+    config, database, connection = (ctypes.c_void_p() for _ in range(3))
     library.duckdb_create_config(ctypes.byref(config))
     for name, value in SETTINGS.items():
         library.duckdb_set_config(config, name.encode(), value.encode())
     assert library.duckdb_open_ext(None, ctypes.byref(database), config, None) == 0
     library.duckdb_connect(database, ctypes.byref(connection))
-    setup_sql = f"LOAD '{os.environ['DEED_DUCKDB_EXTENSION']}'; {attach_sql}; USE db; BEGIN"
+    setup_sql = f"LOAD '{os.environ['DEED_DUCKDB_EXTENSION']}'; {attach_sql}; USE db"
     assert library.duckdb_query(connection, setup_sql.encode(), None) == 0
+    return library, database, connection
+
+
+def create_appender_beside_stream(attach_sql, sql):
+    """Returns the error of the creation, or None. `sql` has an unread streaming result."""
+    library, database, connection = connect_c_api(attach_sql)
+    statement, appender = ctypes.c_void_p(), ctypes.c_void_p()
+    result = (ctypes.c_void_p * 8)()
+    *setup_statements, query = sql.encode().split(b";")
+    for setup_sql in setup_statements:
+        assert library.duckdb_query(connection, setup_sql, None) == 0
+    assert library.duckdb_prepare(connection, query, ctypes.byref(statement)) == 0
+    assert library.duckdb_execute_prepared_streaming(statement, result) == 0
+    library.duckdb_appender_create(connection, None, b"t", ctypes.byref(appender))
+    error = library.duckdb_appender_error(appender)
+    if not error:
+        library.duckdb_append_int32(appender, 1)
+        library.duckdb_appender_end_row(appender)
+    library.duckdb_appender_destroy(ctypes.byref(appender))
+    library.duckdb_query(connection, b"COMMIT", None)
+    library.duckdb_destroy_result(result)
+    library.duckdb_destroy_prepare(ctypes.byref(statement))
+    library.duckdb_disconnect(ctypes.byref(connection))
+    library.duckdb_close(ctypes.byref(database))
+    return error and error.decode()
+
+
+def append_text(attach_sql, text, sql_before_flush, commits=False):
+    """Appends one row after BEGIN, and returns the error of the flush, or the state of COMMIT."""
+    library, database, connection = connect_c_api(f"{attach_sql}; BEGIN")
+    appender = ctypes.c_void_p()
     assert library.duckdb_appender_create(connection, None, b"t", ctypes.byref(appender)) == 0
     library.duckdb_append_varchar_length(appender, text, ctypes.c_uint64(len(text)))
     library.duckdb_appender_end_row(appender)
@@ -180,7 +232,8 @@ def use_relations(attach_sql):
     relation.insert([1])
     connection.executemany("INSERT INTO t VALUES (?)", [[2], [3]])
     connection.sql("SELECT 4").execute().insert_into("t")
-    rows = relation.filter("id > 1").order("id").fetchall()
+    connection.execute("FROM range(1000000)").fetchone()
+    rows = connection.table("t").filter("id > 1").order("id").fetchall()
     default = connection.sql("DESCRIBE t").fetchone()[4]
     connection.close()
     return [rows, default]

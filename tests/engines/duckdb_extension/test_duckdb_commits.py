@@ -17,14 +17,20 @@ def process(attach):
     return process
 
 
-def run_scenario(store, name, *arguments):
+def create_scenario_command(store, name, *arguments, options=()):
+    """Returns the command and its environment."""
+    option_sql = ", ".join(("TYPE deed", *options))
     command = [DUCKDB_BINARY_DIRECTORY / "python", Path(__file__).with_name("native_client.py")]
-    command += [name, f"ATTACH '{store.env['DEED_POOL']}' AS db (TYPE deed)", *arguments]
+    command += [name, f"ATTACH '{store.env['DEED_POOL']}' AS db ({option_sql})", *arguments]
     variables = {
         "DEED_DUCKDB_EXTENSION": str(EXTENSION_PATH),
         "PYTHONPATH": str(REPOSITORY_ROOT / "scripts"),
     }
-    environment = create_environment({**store.env, **variables})
+    return command, create_environment({**store.env, **variables})
+
+
+def run_scenario(store, name, *arguments):
+    command, environment = create_scenario_command(store, name, *arguments)
     return json.loads(subprocess.check_output(command, env=environment, timeout=300))
 
 
@@ -154,6 +160,24 @@ def test_adbc_connection_stays_in_a_transaction_after_a_failed_commit(store, pro
     assert process.run_sql("FROM t") == [[12]]
 
 
+@pytest.mark.usefixtures("process")
+def test_repeated_adbc_commit_stays_unresolved(store):
+    command, environment = create_scenario_command(
+        store, "repeat_unresolved_adbc_commit", options=["TIMEOUT '10s'"]
+    )
+    with subprocess.Popen(
+        command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as client:
+        for prompt, faults in (("inserted\n", {"error_before_apply": 1}), ("committed\n", {})):
+            assert client.stdout.readline() == prompt
+            store.set_faults(**faults)
+            print(file=client.stdin, flush=True)
+        *commit_errors, later_error = json.loads(client.stdout.readline())
+    assert ["deed_unresolved" in error for error in commit_errors] == [True] * 3, commit_errors
+    assert not any("Nothing was committed" in error for error in commit_errors)
+    assert "Nothing was committed" in later_error
+
+
 @pytest.mark.parametrize("begin_sql", ["BEGIN", "START TRANSACTION"])
 def test_transaction_is_repeated_without_a_rollback(attach, process, begin_sql):
     other = attach()
@@ -259,6 +283,16 @@ def test_commit_fails_if_an_appender_does_not_find_its_table(store, process, sql
     is_committed = run_scenario(store, "commit_appended_row", sql) == 0
     assert is_committed == (sql == "SELECT 1")
     assert process.run_sql("FROM t") == ([[1]] if is_committed else [])
+
+
+@pytest.mark.parametrize(
+    "query", ["FROM range(10000000)", "FROM range(10000000) ANTI JOIN t ON id = range"]
+)
+def test_appender_beside_an_unread_result_needs_a_transaction(store, process, query):
+    error = run_scenario(store, "create_appender_beside_stream", query)
+    assert "outside BEGIN and COMMIT" in str(error)
+    assert run_scenario(store, "create_appender_beside_stream", f"BEGIN; {query}") is None
+    assert process.run_sql("FROM t") == [[1]]
 
 
 def test_appended_text_must_be_utf8(store, attach):
