@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/names.h"
+#include "catalog/properties.h"
 #include "deed/limits.h"
 #include "node/node_components.h"
 #include "pool/namespace_listing.h"
@@ -73,13 +74,18 @@ Task<Status> RemoveUnwrittenNames(NodeComponents& node, const std::set<std::stri
       written_names.push_back(candidates[index]);
       co_return Status();
     }
-    // A read already shows the parts of a committed intent, which has no index yet.
+    // A read already shows the parts and properties of a committed intent, which has no index yet.
     const Result<PartPage> page = co_await node.lister.ListPage(candidates[index], {.limit = 1},
                                                                 std::min(deadline, read_deadline));
-    if (page.ok() && page->parts.empty()) {
+    if (!page.ok() || !page->parts.empty()) {
+      co_return page.ok() ? Status() : check_failure(page.status());
+    }
+    const Result<pb::Properties> properties = co_await node.sharded_reader.ReadProperties(
+        candidates[index], std::min(deadline, read_deadline));
+    if (properties.ok() && !DecodeProperties(*properties)) {
       unwritten_names.insert(candidates[index]);
     }
-    co_return page.ok() ? Status() : check_failure(page.status());
+    co_return properties.ok() ? Status() : check_failure(properties.status());
   };
   DEED_CO_RETURN_IF_ERROR(
       co_await RunInParallel(node.runtime, candidates.size(), kMaxPositionReadsInFlight, check));

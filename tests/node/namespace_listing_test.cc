@@ -72,6 +72,32 @@ TEST(NamespaceListingTest, HasANamespaceWhoseFirstCommitIsNotYetResolved) {
   EXPECT_THAT(ListNamespaces(reader)->namespace_names, ElementsAre("a", "b"));
 }
 
+TEST(NamespaceListingTest, HasANamespaceWhoseFirstPropertiesAreNotYetResolved) {
+  int committed_count = 0;
+  // Some of these crashes are between the decision and the resolution of the intent of "b".
+  for (Duration crash_delay = 0ms; crash_delay < 500ms; crash_delay += 10ms) {
+    sim::Cluster cluster({.latency = kS3Latency});
+    cluster.default_config().tuning.placement.min_tenure = 60min;
+    sim::SimNode& first = cluster.StartNode("first");
+    sim::SimNode& second = cluster.StartNode("second");
+    ASSERT_THAT(Publish(first, "a", "part"), IsCommitted());
+    ASSERT_THAT(Commit(second, {{Remove{"b", "part"}}}), IsRefused(Reason::kNotFound));
+    cluster.scheduler().RunFor(1s);
+    SpawnFuture(first.tasks(),
+                first.core().Commit({{Remove{"a", "part"}, SetProperties{"b", {}}}}));
+    cluster.scheduler().RunFor(crash_delay);
+    cluster.CrashNode(first);
+    cluster.scheduler().RunFor(300ms);
+    cluster.CrashNode(second);
+    sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
+    if (reader.Run(reader.core().GetProperties("b", reader.runtime().GetTime() + 30s)).ok()) {
+      ++committed_count;
+      EXPECT_THAT(ListNamespaces(reader)->namespace_names, ElementsAre("a", "b"));
+    }
+  }
+  EXPECT_GT(committed_count, 0);
+}
+
 TEST(NamespaceListingTest, ALeaderMarksAnUnwrittenNamespaceThatLacksItsMarker) {
   sim::Cluster cluster;
   sim::SimNode& first = cluster.StartNode("first");
