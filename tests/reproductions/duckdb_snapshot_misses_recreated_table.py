@@ -100,5 +100,9 @@ with Deployment() as deployment:
                 break
         is_stopped.set()
         thread.join()
+        # Beside this writer, every attempt may conflict, which alone would prove nothing.
+        row_counts = count_rows_by_table(reader, reads_base_first=case != "rename")
+        if row_counts is None or sum(row_counts.values()) != ROW_COUNT:
+            findings.append(f"{case}: a transaction after the writer's end saw {row_counts}")
         print(f"{case}: {dict(result_counts)}")
 report_findings(findings, f"each transaction saw {ROW_COUNT} rows")
