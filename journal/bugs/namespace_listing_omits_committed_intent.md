@@ -6,6 +6,6 @@
 
 **Cause.** The listing took a shard without a version index for unwritten. An intent has no index, but reads show its parts once it is committed.
 
-**Fix.** Such a namespace is omitted only if a listing of its parts is empty too. That costs one more read for each unwritten namespace of a page. Properties that only an unresolved intent has are not checked.
+**Fix.** Such a namespace is omitted only if a listing of its parts is empty too. That costs one more read for each unwritten namespace of a page. [A later fix](namespace_listing_omits_committed_properties.md) checks the properties too.
 
 **Tests.** `NamespaceListingTest.HasANamespaceWhoseFirstCommitIsNotYetResolved`.
