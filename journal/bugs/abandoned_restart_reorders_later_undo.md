@@ -6,8 +6,8 @@
 
 **Cause.** A restart of the target's own state avoided the range of every unfinished restart, however old.
 
-**Fix (S151).** It ignores the restarts that began before that state (`IsOwnStateAfter`). They have compared their sequences with its parts, or have bound them.
+**Fix (S151).** It ignores the restarts whose comparison precedes that state (`IsOwnStateAfter`). They have compared their sequences with its parts, or have bound them.
 
-**Limit.** A state from before the abandoned restart still gets an offset. A part that is removed between the start of a restart and its comparison is in neither check. Its undo can repeat a sequence that the restart has yet to bind.
+**Limit.** A state from before the abandoned restart still gets an offset.
 
 **Tests.** The script, and `RestoredSequenceTest.AnOwnStateAfterAnUnfinishedRestartKeepsItsSequences`.

@@ -6,7 +6,7 @@
 
 **Cause.** The comparison took each stored part that the export lacks for one of another origin.
 
-**Fix (S151).** With `--overwrite`, it ignores a part that has a marker and a stated sequence in the range of this table's decision. That requires that no `--first-import` has marked other parts, and that no other source has a decision in the range. An export without a pool id must also have a part in common with the target.
+**Fix (S151).** With `--overwrite`, it ignores a part that has a marker and a stated sequence in the range of this table's decision. That requires that no `--first-import` has marked other parts, and that no other source has a decision in the range. The export must also have a part in common with the target.
 
 **Limit.** In the other cases the run still fails, and its error says to remove the dropped parts first.
 

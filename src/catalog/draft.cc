@@ -80,6 +80,12 @@ void Draft::AddUndo(const std::string& operation_id, const std::string& prefix,
   undo_->set_binds_names(undo_->binds_names() || may_move_part);
 }
 
+bool Draft::HasUndoWithin(std::string_view prefix) const {
+  return undo_ != nullptr && std::ranges::any_of(undo_->prefixes(), [&](const std::string& other) {
+           return other.size() > prefix.size() && other.starts_with(prefix);
+         });
+}
+
 Change Draft::CreateChange(uint64_t time_ms) const {
   Change change;
   change.header.set_namespace_name(GetShardName(name_, view_.shard_number));

@@ -62,6 +62,8 @@ class Draft {
   void RecordDrop(std::string_view prefix);
   // Lets the parts with `prefix`, which the operation drops, stay restorable (S67).
   void AddUndo(const std::string& operation_id, const std::string& prefix, bool may_move_part);
+  // Returns true if AddUndo has had a longer prefix that starts with `prefix`.
+  bool HasUndoWithin(std::string_view prefix) const;
   const PartTable& table() const { return view_.parts; }
 
   // They have no version if the namespace has never had any.

@@ -464,7 +464,8 @@ class Planner {
       receipt_.add_dropped_prefix_digests(ComputeNameDigest(mutation.source_name()));
     }
     if (!mutation.is_permanent() &&
-        (UsesProperties(mutation) || !draft.GetParts(mutation.source_name(), 0).empty())) {
+        (UsesProperties(mutation) || !draft.GetParts(mutation.source_name(), 0).empty() ||
+         draft.HasUndoWithin(mutation.source_name()))) {
       draft.AddUndo(operation_.operation_id(), mutation.source_name(),
                     UnbindsNameBesideDrop(operation_, mutation));
     }

@@ -195,17 +195,8 @@ Task<Status> ImportRecord::ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_sour
   if (part || (markers.empty() && !summary.has_shares)) {
     co_return Status();
   }
-  std::set<std::string> forgotten_names;
-  const auto forget_part = [&](PlainPart source_part, Status /*error*/) -> Task<Status> {
-    const std::string name = GetMarkerName(source_part.name);
-    for (const std::string& marker_name : {name, name + kRetiredSuffix, name + kForgottenSuffix}) {
-      if (markers.contains(marker_name)) {
-        forgotten_names.insert(marker_name);
-      }
-    }
-    co_return Status();
-  };
-  DEED_CO_RETURN_IF_ERROR(co_await visit_source(forget_part));
+  DEED_CO_ASSIGN_OR_RETURN(std::set<std::string> forgotten_names,
+                           co_await FindSourceMarkers(std::move(visit_source), markers));
   if (const std::string name = GetRestartMarkerName(summary); markers.erase(name) > 0) {
     // Another share may have restarted just now, and have stored the offset for all.
     std::erase_if(markers, [&](const auto& entry) {
@@ -220,6 +211,34 @@ Task<Status> ImportRecord::ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_sour
         co_await CommitMarkers(node_, {CreateTableLock(namespace_name_, name), marker}));
   }
   co_return co_await RetireMarkers(std::move(markers), std::move(forgotten_names));
+}
+
+Task<Status> ImportRecord::RetireForgottenMarkers(SourceVisit visit_source) const {
+  DEED_CO_ASSIGN_OR_RETURN(MarkerVersions markers, co_await ListMarkers());
+  std::erase_if(markers,
+                [](const auto& entry) { return !entry.first.ends_with(kForgottenSuffix); });
+  if (markers.empty()) {
+    co_return Status();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(std::set<std::string> forgotten_names,
+                           co_await FindSourceMarkers(std::move(visit_source), markers));
+  co_return co_await RetireMarkers(std::move(markers), std::move(forgotten_names));
+}
+
+Task<Result<std::set<std::string>>> ImportRecord::FindSourceMarkers(
+    SourceVisit visit_source, const MarkerVersions& markers) const {
+  std::set<std::string> names;
+  const auto add_part = [&](PlainPart source_part, Status /*error*/) -> Task<Status> {
+    const std::string name = GetMarkerName(source_part.name);
+    for (const std::string& marker_name : {name, name + kRetiredSuffix, name + kForgottenSuffix}) {
+      if (markers.contains(marker_name)) {
+        names.insert(marker_name);
+      }
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await visit_source(add_part));
+  co_return names;
 }
 
 // Returns no bytes if the source needs none.

@@ -78,6 +78,9 @@ class ImportRecord {
   // parts. A share may not know all names of its export, so it also stores a restart marker.
   Task<Status> ForgetSourceIfNamespaceIsEmpty(SourceVisit visit_source,
                                               ExportSummary summary) const;
+  // For an import without a restart into an empty namespace. Retires the forgotten markers of other
+  // parts than those that `visit_source` visits, for the same reason.
+  Task<Status> RetireForgottenMarkers(SourceVisit visit_source) const;
   // Returns true if the last restart is by a share of that export. The retired markers of its names
   // then count as removed.
   Task<Result<bool>> HasRestartMarker(ExportSummary summary) const;
@@ -122,6 +125,9 @@ class ImportRecord {
   std::string GetRestartMarkerName(const ExportSummary& summary) const;
   // Omits the table markers and the claims.
   Task<Result<MarkerVersions>> ListMarkers() const;
+  // Returns the names of those of `markers` whose parts `visit_source` visits.
+  Task<Result<std::set<std::string>>> FindSourceMarkers(SourceVisit visit_source,
+                                                        const MarkerVersions& markers) const;
   // Forgets those of `markers` that `forgotten_names` has, and retires the others.
   Task<Status> RetireMarkers(MarkerVersions markers, std::set<std::string> forgotten_names) const;
 

@@ -1,6 +1,7 @@
 #include "migration/import_sequences.h"
 
 #include <algorithm>
+#include <iterator>
 #include <memory>
 #include <optional>
 #include <ranges>
@@ -151,7 +152,7 @@ class ImportSequencePlanner {
     const uint64_t index = std::ranges::max(drops.fence.indexes());
     uint64_t max_used_sequence = index;
     // The claims precede the parts, since a run releases its claim after its last put.
-    DEED_CO_ASSIGN_OR_RETURN(const std::vector<SequenceRange> claimed_ranges,
+    DEED_CO_ASSIGN_OR_RETURN(std::vector<SequenceRange> claimed_ranges,
                              co_await claims_.ListOtherRanges(drops));
     std::vector<uint64_t> assigned_sequences;
     // By the hash of the name. The pass over the export leaves only the parts of other origins.
@@ -208,9 +209,12 @@ class ImportSequencePlanner {
       }
     }
 
-    // An export without a pool id shows by a common part that it is from the same table.
+    // A common part shows that the name of the source still stands for the same table.
+    if (max_imported_sequence == 0) {
+      std::ranges::copy(claims_.source_name_ranges(), std::back_inserter(claimed_ranges));
+    }
     if (options_.overwrites && latest.decision && !stored_sequences.empty() &&
-        (has_pool_id() || max_imported_sequence > 0)) {
+        max_imported_sequence > 0) {
       const SequenceRange range{earlier.offset, earlier.offset + earlier.max_sequence};
       DEED_CO_ASSIGN_OR_RETURN(const bool is_only_source, co_await IsOnlySourceOf(range));
       // The source has replaced these parts, and its merges may have stated their sequences.

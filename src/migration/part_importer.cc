@@ -45,13 +45,13 @@ Status MakeDeletedError() {
 Task<Status> PartImporter::Start() {
   DEED_CO_ASSIGN_OR_RETURN(table_, co_await record_.ReadTable());
   DEED_CO_ASSIGN_OR_RETURN(scope_.summary, co_await SummarizeExport(node_.runtime(), source_));
+  // It covers all shares and prefixes, since their runs may find the namespace no longer empty.
+  const Selection all_names = scope_.SelectKnownNames();
+  const auto visit_source = [&](PartVisitor visit) {
+    return VisitSourceParts(node_.runtime(), source_, options_.part_depth, all_names,
+                            options_.checks_md5, std::move(visit));
+  };
   if (options_.restarts) {
-    // It covers all shares and prefixes, since their runs may find the namespace no longer empty.
-    const Selection all_names = scope_.SelectKnownNames();
-    const auto visit_source = [&](PartVisitor visit) {
-      return VisitSourceParts(node_.runtime(), source_, options_.part_depth, all_names,
-                              options_.checks_md5, std::move(visit));
-    };
     DEED_CO_RETURN_IF_ERROR(
         co_await record_.ForgetSourceIfNamespaceIsEmpty(visit_source, scope_.summary));
   }
@@ -59,6 +59,9 @@ Task<Status> PartImporter::Start() {
   DEED_CO_ASSIGN_OR_RETURN(const auto part,
                            co_await node_.FindFirstPart(options_.namespace_name, {}));
   was_namespace_empty_ = !part;
+  if (was_namespace_empty_ && !options_.restarts) {
+    DEED_CO_RETURN_IF_ERROR(co_await record_.RetireForgottenMarkers(visit_source));
+  }
   DEED_CO_ASSIGN_OR_RETURN(has_table_marker_, co_await record_.BelongsToTable());
   is_record_complete_ = has_table_marker_ || was_namespace_empty_ || options_.is_first_import;
   if (options_.is_first_import && !was_namespace_empty_) {

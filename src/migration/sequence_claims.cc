@@ -39,7 +39,7 @@ Task<Result<std::vector<SequenceRange>>> SequenceClaims::ListOtherRanges(const S
 // A restart registers, lists the claims, and stores its range with its first parts. So one that
 // registers after this listing sees the claim, and the notice makes the others list them again.
 Task<Result<std::vector<SequenceRange>>> SequenceClaims::ListRestartRanges(
-    const ShardDrops& drops) const {
+    const ShardDrops& drops) {
   DEED_CO_ASSIGN_OR_RETURN(const ShardDrops record_drops,
                            co_await node_.ReadDrops(kRestoreNamespace));
   const std::string pool_id = DecodeHex((co_await node_.DescribePool()).id).value_or("");
@@ -61,10 +61,17 @@ Task<Result<std::vector<SequenceRange>>> SequenceClaims::ListRestartRanges(
         kRestoreNamespace, {.prefix = guard_name, .include_attributes = true}, add_run));
     if (!has_unstarted_restart || !may_need_notice) {
       std::vector<SequenceRange> ranges;
+      source_name_ranges_.clear();
       for (const pb::RestoreRun& run : restarts) {
-        DEED_CO_ASSIGN_OR_RETURN(const bool is_same_table, co_await CopiesExportedTable(run));
-        if (!is_same_table) {
+        // Two ranges that are shorter than kSequenceOffsetUnit overlap only with equal offsets.
+        if (run.source_namespace() != exported_namespace_ ||
+            GetMaxSourceSequence(run) >= kSequenceOffsetUnit) {
           ranges.push_back(GetSequenceRange(run));
+          continue;
+        }
+        DEED_CO_ASSIGN_OR_RETURN(const bool is_same_table, co_await HasSourceHadOneTable());
+        if (!is_same_table) {
+          source_name_ranges_.push_back(GetSequenceRange(run));
         }
       }
       co_return ranges;
@@ -73,12 +80,7 @@ Task<Result<std::vector<SequenceRange>>> SequenceClaims::ListRestartRanges(
   }
 }
 
-// Two ranges that are shorter than kSequenceOffsetUnit overlap only if their offsets are equal.
-Task<Result<bool>> SequenceClaims::CopiesExportedTable(const pb::RestoreRun& run) const {
-  if (run.source_namespace() != exported_namespace_ ||
-      GetMaxSourceSequence(run) >= kSequenceOffsetUnit) {
-    co_return false;
-  }
+Task<Result<bool>> SequenceClaims::HasSourceHadOneTable() const {
   DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops, co_await node_.ReadDrops(exported_namespace_));
   DEED_CO_ASSIGN_OR_RETURN(const pb::Properties properties,
                            co_await node_.ReadStoredProperties(exported_namespace_));

@@ -6,7 +6,6 @@
 #include <utility>
 #include <vector>
 
-#include "format/restore.pb.h"
 #include "migration/import_record.h"
 
 namespace deed {
@@ -30,6 +29,9 @@ class SequenceClaims {
   // restart, that follow the last drop of all names in `drops`. If this run has stored a claim,
   // each restart without a range will compare its sequences with that claim.
   Task<Result<std::vector<SequenceRange>>> ListOtherRanges(const ShardDrops& drops);
+  // The ranges that ListOtherRanges has omitted since their restarts are from the exported
+  // namespace, although that has had several tables.
+  const std::vector<SequenceRange>& source_name_ranges() const { return source_name_ranges_; }
   // Replaces the claims of this run that were listed or stored. `index` is that of the namespace.
   Task<Status> StoreClaim(SequenceRange range, uint64_t index);
   // Removes those claims.
@@ -37,14 +39,15 @@ class SequenceClaims {
 
  private:
   std::vector<Mutation> CreateRemovals() const;
-  Task<Result<std::vector<SequenceRange>>> ListRestartRanges(const ShardDrops& drops) const;
-  Task<Result<bool>> CopiesExportedTable(const pb::RestoreRun& run) const;
+  Task<Result<std::vector<SequenceRange>>> ListRestartRanges(const ShardDrops& drops);
+  Task<Result<bool>> HasSourceHadOneTable() const;
 
   const NodeClient& node_;
   const ImportRecord& record_;
   uint64_t table_digest_ = 0;
   uint64_t run_digest_ = 0;
   std::string exported_namespace_;
+  std::vector<SequenceRange> source_name_ranges_;
   std::vector<std::string> own_names_;
 };
 

@@ -250,25 +250,35 @@ class Restorer {
         others.restarted_prefixes = record_.FindRestartedPrefixes();
       }
       DEED_CO_ASSIGN_OR_RETURN(
-          others.claimed_ranges,
+          ImportRanges import_ranges,
           co_await ListImportRanges(runtime_, core_, request_, record_.run(), drops_));
+      others.claimed_ranges = std::move(import_ranges.of_other_tables);
+      others.source_name_ranges = std::move(import_ranges.of_source_name);
       for (const pb::RestoreRun& run : restarts) {
-        if (MayBindSequences(run, drops_) && !IsOwnStateAfter(run.start_fence())) {
+        if (MayBindSequences(run, drops_) && !IsOwnStateAfter(run)) {
           others.claimed_ranges.push_back(GetSequenceRange(run));
         }
       }
       DEED_CO_ASSIGN_OR_RETURN(sequence_offset_, co_await CompareSequences(others));
+      DEED_CO_ASSIGN_OR_RETURN(const ShardDrops target_drops,
+                               co_await core_.ReadDrops(request_.to_namespace, GetDeadline()));
+      comparison_index_ = std::ranges::max(target_drops.fence.indexes());
       is_new_offset = sequence_offset_ != 0 && sequence_offset_ != earlier_offset;
     }
     record_.set_sequence_offset(sequence_offset_);
+    record_.set_comparison_index(comparison_index_);
     co_return is_new_offset;
   }
 
-  // A restart that began at `fence` has compared its sequences with the parts of a later state of
-  // its target, or has bound them.
-  bool IsOwnStateAfter(const pb::DropFence& fence) const {
-    return request_.namespace_name == request_.to_namespace && !fence.indexes().empty() &&
-           GetMaxSourceSequence(record_.run()) > std::ranges::max(fence.indexes());
+  // `restart` has compared its sequences with the parts of each state of its target that follows
+  // its comparison, or has bound them. A run of version 0.5 has stored only its start.
+  bool IsOwnStateAfter(const pb::RestoreRun& restart) const {
+    uint64_t index = restart.comparison_index();
+    for (const uint64_t start_index : restart.start_fence().indexes()) {
+      index = std::max(index, start_index);
+    }
+    return request_.namespace_name == request_.to_namespace &&
+           GetMaxSourceSequence(record_.run()) > index;
   }
 
   // S153: a transfer between two states of one namespace has given its name to another table. So
@@ -287,7 +297,13 @@ class Restorer {
                                co_await core_.ReadDrops(request_.namespace_name, GetDeadline()));
       index = std::max(index, FindIndexBeforeRefill(source));
     }
-    record_.set_max_index_of_earlier_table(index);
+    pb::Properties target_properties = properties;
+    if (index > 0 && request_.namespace_name != request_.to_namespace) {
+      DEED_CO_ASSIGN_OR_RETURN(target_properties,
+                               co_await core_.components().sharded_reader.ReadProperties(
+                                   request_.to_namespace, GetDeadline()));
+    }
+    record_.SetSourceHistory(index, std::move(target_properties));
     co_return Status();
   }
 
@@ -693,6 +709,7 @@ class Restorer {
   pb::DropFence start_fence_;                     // Its positions at the start of this request.
   std::optional<std::pair<Backoff, TimePoint>> conflicts_;  // Those since the last progress.
   uint64_t sequence_offset_ = 0;                            // For a new run.
+  uint64_t comparison_index_ = 0;                           // Of that offset. See pb::RestoreRun.
   // Of that offset: the number of restarts of other tables, the offset of an earlier restart, and
   // the version of the latest notice of an import.
   std::optional<std::tuple<size_t, uint64_t, std::string>> comparison_inputs_;

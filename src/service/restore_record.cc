@@ -489,11 +489,16 @@ std::string RestoreRecord::GetImportNoticeVersion() const {
 }
 
 bool RestoreRecord::MayShareSequences(const pb::RestoreRun& run) const {
+  const uint64_t min_index = std::min(GetMaxSourceSequence(run), GetMaxSourceSequence(run_));
+  const uint64_t max_index = std::max(GetMaxSourceSequence(run), GetMaxSourceSequence(run_));
+  const auto has_both_states = [&](const pb::Properties::FormerName& name) {
+    return name.namespace_name() == run.source_namespace() && name.base_index() < min_index &&
+           max_index <= name.max_index();
+  };
   const bool may_copy_other_table =
       run.source_namespace() != run_.source_namespace() ||
-      (max_index_of_earlier_table_ > 0 &&
-       std::min(GetMaxSourceSequence(run), GetMaxSourceSequence(run_)) <=
-           max_index_of_earlier_table_);
+      (max_index_of_earlier_table_ > 0 && min_index <= max_index_of_earlier_table_ &&
+       std::ranges::none_of(target_properties_.former_names(), has_both_states));
   return run.restarts() && run_.restarts() && !HaveSameState(run, run_) && may_copy_other_table;
 }
 

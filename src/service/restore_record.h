@@ -14,6 +14,7 @@
 #include "deed/transaction.h"
 #include "deed/view.h"
 #include "format/restore.pb.h"
+#include "format/shards.pb.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
 
@@ -120,12 +121,17 @@ class RestoreRecord {
   // Returns true if a restart of another state of the source namespace is registered.
   bool HasOtherRestartFromSource() const;
   // The states of the source namespace up to `index` may be those of other tables, and 0 means
-  // none. Required after each Load that gives such a restart, if this run has processed no part.
-  void set_max_index_of_earlier_table(uint64_t index) { max_index_of_earlier_table_ = index; }
+  // none. The former names in `target_properties` show which of them are those of the target's
+  // table. Required after each Load that gives such a restart, if this run has processed no part.
+  void SetSourceHistory(uint64_t index, pb::Properties target_properties) {
+    max_index_of_earlier_table_ = index;
+    target_properties_ = std::move(target_properties);
+  }
   // Returns the restarts that have processed a part of a state that may be of another table.
   std::vector<pb::RestoreRun> FindRestartsOfOtherTables() const;
   // For a run that has processed no part. Required after each SelectRun.
   void set_sequence_offset(uint64_t offset) { run_.set_sequence_offset(offset); }
+  void set_comparison_index(uint64_t index) { run_.set_comparison_index(index); }
 
   // A run must be registered, and the record loaded after that, before its first transaction.
   bool is_registered() const {
@@ -194,6 +200,7 @@ class RestoreRecord {
   std::string run_name_;
   bool is_run_stored_ = false;
   uint64_t max_index_of_earlier_table_ = 0;
+  pb::Properties target_properties_;
   std::string last_name_;                  // That `run_` has processed.
   std::map<uint64_t, std::string> names_;  // By digest.
 };

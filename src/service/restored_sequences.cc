@@ -15,16 +15,17 @@
 namespace deed {
 namespace {
 
-// Returns true if `claim` is for an export of the table that `run` restores. Two ranges that are
+// Returns true if `claim` is for an export of the source namespace of `run`. Two ranges that are
 // shorter than kSequenceOffsetUnit overlap only if their offsets are equal.
-Task<Result<bool>> IsClaimOfSource(NodeCore& core, const pb::RestoreRun& run, ImportClaim claim,
-                                   TimePoint deadline) {
-  const std::string& name = run.source_namespace();
-  if (claim.table_digest != ComputeNameDigest(core.GetStatus().pool_id + "/" + name) ||
-      std::max(claim.range.max_sequence - claim.range.offset, GetMaxSourceSequence(run)) >=
-          kSequenceOffsetUnit) {
-    co_return false;
-  }
+bool IsClaimOfSourceName(const NodeCore& core, const pb::RestoreRun& run,
+                         const ImportClaim& claim) {
+  return claim.table_digest ==
+             ComputeNameDigest(core.GetStatus().pool_id + "/" + run.source_namespace()) &&
+         std::max(claim.range.max_sequence - claim.range.offset, GetMaxSourceSequence(run)) <
+             kSequenceOffsetUnit;
+}
+
+Task<Result<bool>> HasNameHadOneTable(NodeCore& core, std::string name, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops, co_await core.ReadDrops(name, deadline));
   DEED_CO_ASSIGN_OR_RETURN(
       const pb::Properties properties,
@@ -80,16 +81,15 @@ bool HasHadOneTable(const pb::Properties& properties, const ShardDrops& drops) {
          FindIndexBeforeRefill(drops) == 0;
 }
 
-Task<Result<std::vector<SequenceRange>>> ListImportRanges(Runtime& runtime, NodeCore& core,
-                                                          const RestoreRequest& request,
-                                                          const pb::RestoreRun& run,
-                                                          const ShardDrops& drops) {
+Task<Result<ImportRanges>> ListImportRanges(Runtime& runtime, NodeCore& core,
+                                            const RestoreRequest& request,
+                                            const pb::RestoreRun& run, const ShardDrops& drops) {
   const bool is_own_state = request.namespace_name == request.to_namespace;
   const std::string prefix = GetImportClaimPrefix(request.to_namespace);
   const uint64_t drop_index = FindLastFullDropIndex(drops);
   PartIterator markers(runtime, core, GetImportMarkerNamespace(request.to_namespace),
                        {.prefix = prefix, .limit = kMaxListLimit}, request.timeout);
-  std::vector<SequenceRange> ranges;
+  ImportRanges ranges;
   while (markers.has_more_pages()) {
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await markers.TakePage());
     for (const PartInfo& marker : page) {
@@ -99,12 +99,16 @@ Task<Result<std::vector<SequenceRange>>> ListImportRanges(Runtime& runtime, Node
         if (is_own_state && claim->index < GetMaxSourceSequence(run)) {
           continue;
         }
+        if (!IsClaimOfSourceName(core, run, *claim)) {
+          ranges.of_other_tables.push_back(claim->range);
+          continue;
+        }
         DEED_CO_ASSIGN_OR_RETURN(
-            const bool is_of_source,
-            co_await IsClaimOfSource(core, run, *claim,
-                                     runtime.GetTime() + ClampTimeout(request.timeout)));
-        if (!is_of_source) {
-          ranges.push_back(claim->range);
+            const bool is_same_table,
+            co_await HasNameHadOneTable(core, request.namespace_name,
+                                        runtime.GetTime() + ClampTimeout(request.timeout)));
+        if (!is_same_table) {
+          ranges.of_source_name.push_back(claim->range);
         }
       }
     }
@@ -206,13 +210,24 @@ Task<Result<uint64_t>> FindSequenceOffset(const RestoreRequest& request, PartIte
     needs_offset = needs_offset || range.Overlaps({offset, offset + max_sequence});
     max_used_sequence = std::max(max_used_sequence, range.max_sequence);
   }
+  bool has_undecided_claim = false;
+  for (const SequenceRange& range : others.source_name_ranges) {
+    has_undecided_claim = has_undecided_claim || range.Overlaps({offset, offset + max_sequence});
+    max_used_sequence = std::max(max_used_sequence, range.max_sequence);
+  }
+  const auto is_common_part = [&](const PartInfo& part) {
+    return std::ranges::binary_search(used,
+                                      std::pair(part.sequence + offset, hash_name(part.name)));
+  };
   bool is_offset_fixed = false;
   while ((!needs_offset || max_restarted_sequence > 0) && !used.empty() &&
          source.has_more_pages()) {
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> page, co_await source.TakePage());
     needs_offset = needs_offset || std::ranges::any_of(page, is_repeated);
     is_offset_fixed = is_offset_fixed || std::ranges::any_of(page, must_precede_restarted_part);
+    has_undecided_claim = has_undecided_claim && std::ranges::none_of(page, is_common_part);
   }
+  needs_offset = needs_offset || has_undecided_claim;
   if (needs_offset && is_offset_fixed) {
     co_return MakeError(StatusCode::kPreconditionFailed,
                         "the parts of another prefix of this state have the sequence offset {} in "

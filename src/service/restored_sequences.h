@@ -29,13 +29,17 @@ uint64_t FindIndexBeforeRefill(const ShardDrops& drops);
 // Returns true if the namespace with `properties` and `drops` was never transferred or refilled.
 bool HasHadOneTable(const pb::Properties& properties, const ShardDrops& drops);
 
+struct ImportRanges {
+  std::vector<SequenceRange> of_other_tables;
+  std::vector<SequenceRange> of_source_name;  // That namespace has had several tables.
+};
+
 // Returns the ranges that imports have claimed in the target of `request` since the last drop of
 // all names in `drops`, if they may have the sequences of other parts than those of the state of
 // `run`. A later listing has the parts of the imports that have released theirs.
-Task<Result<std::vector<SequenceRange>>> ListImportRanges(Runtime& runtime, NodeCore& core,
-                                                          const RestoreRequest& request,
-                                                          const pb::RestoreRun& run,
-                                                          const ShardDrops& drops);
+Task<Result<ImportRanges>> ListImportRanges(Runtime& runtime, NodeCore& core,
+                                            const RestoreRequest& request,
+                                            const pb::RestoreRun& run, const ShardDrops& drops);
 
 // Lets the target of `request` assign only sequences above `max_sequence`. A later listing has each
 // part that it has given a lower one.
@@ -52,6 +56,8 @@ struct OtherSequences {
   std::vector<uint64_t> restarted_prefixes = {};
   // Of the unfinished imports, and of the unfinished restarts of other tables.
   std::vector<SequenceRange> claimed_ranges = {};
+  // ImportRanges::of_source_name. They count unless the target has a part of the state.
+  std::vector<SequenceRange> source_name_ranges = {};
   uint64_t target_index = 0;  // The version index of the target at some time during the request.
 };
 

@@ -158,6 +158,16 @@ def test_restart_of_another_source_retires_forgotten_markers(cluster, namespace,
     assert run_json(cluster, *arguments, "--restart")["copied_parts"] == 2
 
 
+def test_import_into_an_empty_table_retires_forgotten_markers(cluster, namespace, tmp_path):
+    arguments = ("import", namespace, create_source(tmp_path / "source", "p1", "p2"))
+    run_json(cluster, *arguments)
+    cluster.run_deed("drop", namespace)
+    run_json(cluster, *arguments, "--restart", "--prefix", "absent", "--allow-empty")
+    run_json(cluster, "import", namespace, create_source(tmp_path / "merged", "merged"))
+    run_json(cluster, *arguments, "--if-removed", "skip")
+    assert cluster.nodes[0].list_names(namespace) == ["merged"]
+
+
 def test_forced_import_marks_its_parts(cluster, namespace, tmp_path):
     publish_parts(cluster.nodes[0], namespace, {"own": {}})
     arguments = ("import", namespace, create_source(tmp_path / "source", "p1", "p2"))

@@ -72,3 +72,13 @@ def test_undo_of_a_merge_binds_its_sources_only_without_its_output(cluster, name
     assert b"--restart" in cluster.run_deed(*command, exit_code=1).stderr  # "c" may be a merge too.
     cluster.run_deed(*command, "--restart")
     assert [part.name for part in client.list_parts(namespace)] == ["a", "b", "c"]
+
+
+def test_undo_covers_a_drop_whose_parts_an_earlier_drop_has_removed(cluster, namespace):
+    node = cluster.nodes[0]
+    node.commit({"type": "put", "namespace": namespace, "name": "p/1", "empty": True}).expect(200)
+    drop = {"type": "drop", "namespace": namespace}
+    operation_id = node.commit(drop | {"prefix": "p/"}, drop).expect(200).json["operation_id"]
+    options = ("--before", operation_id, "--to", namespace, "--keep-existing")
+    cluster.run_deed("restore", namespace, *options)
+    assert node.list_names(namespace) == ["p/1"]
