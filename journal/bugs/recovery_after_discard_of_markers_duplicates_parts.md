@@ -6,6 +6,8 @@
 
 **Cause.** The recovery converts each copied table marker. In a live pool, the repair's entry in the restore history invalidates the table marker.
 
-**Status.** Open, and no fix was built. That history cannot show a repair in a backup, since each update states sequences and so enters it too. A fix needs another record of the repair.
+**Fix, in part (S104).** Each update states sequences, and so enters that history too. A repair's entry now has its own digest, and the recovery creates no table marker if that is the latest entry of the markers' namespace. The next import then refuses, as in a live pool.
 
-**Tests.** The script, as an expected failure.
+**What remains.** The history keeps only its latest digest. So an update of other tables' markers after the repair hides it, although it copies none of the lost ones.
+
+**Tests.** The script runs in CI. `partial_backup_after_repair_hides_lost_markers` is an expected failure for the rest.

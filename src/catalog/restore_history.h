@@ -20,6 +20,8 @@ inline constexpr uint64_t kUnknownStateDigest = 1;
 // The `restored_state_digest` of the fence of an import, which tells its own parts from those of
 // other copies by it (S104).
 inline constexpr uint64_t kImportStateDigest = 2;
+// That of a repair which has discarded records. It too differs from the digest of every state.
+inline constexpr uint64_t kRepairStateDigest = 3;
 
 // Returns the `state_digest` of `operation` for the restore history, by namespace. Any copy that
 // keeps its sequences, such as a snapshot or the import of an export, counts as the restore of an

@@ -141,10 +141,16 @@ Task<Result<std::string>> ReadTableMarkerName(const NodeClient& node, MarkedName
 Task<Status> ConvertCopiedTableMarker(const NodeClient& node, std::string marker_namespace,
                                       MarkedNamespace marked) {
   DEED_CO_ASSIGN_OR_RETURN(const StoredTable table, co_await WaitForStoredTable(node, marked));
-  const Remove remove{marker_namespace, GetCopiedTableMarkerName(table.marker_name)};
-  DEED_CO_ASSIGN_OR_RETURN(
-      const Outcome outcome,
-      co_await node.Commit({remove, CreateTableMarker(marker_namespace, table.marker_name)}));
+  std::vector<Mutation> mutations{
+      Remove{marker_namespace, GetCopiedTableMarkerName(table.marker_name)}};
+  // A repair may have discarded markers, which only a later update copies again.
+  DEED_CO_ASSIGN_OR_RETURN(const ShardDrops markers, co_await node.ReadDrops(marker_namespace));
+  if (std::ranges::none_of(markers.restores, [](const pb::RestoreHistory& history) {
+        return history.state_digest() == kRepairStateDigest;
+      })) {
+    mutations.emplace_back(CreateTableMarker(marker_namespace, table.marker_name));
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await node.Commit(std::move(mutations)));
   co_return outcome.kind == OutcomeKind::kCommitted || outcome.reason == Reason::kNotFound
       ? Status()
       : Status(StatusCode::kUnavailable, outcome.message);

@@ -43,7 +43,8 @@ Task<Result<std::vector<MarkedNamespace>>> ListMarkedNamespaces(
 // Returns no bytes while a restore or a snapshot into it is in progress.
 Task<Result<std::string>> ReadTableMarkerName(const NodeClient& node, MarkedNamespace marked);
 
-// Replaces the table marker that a backup has copied, if there is one, with that of this pool.
+// Replaces the table marker that a backup has copied, if there is one, with that of this pool. It
+// only removes it if a repair has changed the markers since their last update.
 Task<Status> ConvertCopiedTableMarker(const NodeClient& node, std::string marker_namespace,
                                       MarkedNamespace marked);
 

@@ -110,7 +110,7 @@ Status InvalidateHistory(PoolAccess& pool, LogId log, ShardReplica& replica) {
   piece.mutable_timeline()->add_times_ms(pool.runtime.GetWallTimeMs());
 
   // S175: the lost records may have restored any state.
-  RecordRestore(index, kUnknownStateDigest, *piece.mutable_timeline()->mutable_restores());
+  RecordRestore(index, kRepairStateDigest, *piece.mutable_timeline()->mutable_restores());
 
   // S65: a view serves its revision without the history.
   VisitViews(state.part_table(), [&](const PartPointer& part, const pb::View& view) {

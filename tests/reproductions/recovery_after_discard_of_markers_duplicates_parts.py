@@ -36,7 +36,7 @@ def put_and_remove_part(deployment, node, namespace):
     deployment.run_json("rm", namespace, "temporary", prefix="backup")
 
 
-def main():
+def check_recovery(updates_other_prefix):
     with OperatorDeployment() as deployment:
         node = deployment.start_node("source")
         put_empty_parts(node, "other", ["part"])
@@ -65,6 +65,9 @@ def main():
             deployment.send_store_request("DELETE", key)
         options = ("--discard-lost", "--divide-transactions", "--timeout", "2")
         deployment.run_json("repair", *options, prefix="backup")
+        if updates_other_prefix:
+            deployment.run_json("import", "u", source_directory)
+            deployment.run_json(*BACKUP_COMMAND, "--prefix", "u")
         deployment.run_json("recover", prefix="backup")
         command = ("import", "t", source_directory, "--if-removed", "skip")
         result = deployment.run_command(*command, prefix="backup")
@@ -72,4 +75,5 @@ def main():
         report_merged_sources(result, names, "merged", ["p1", "p2"])
 
 
-run_main(main)
+if __name__ == "__main__":
+    run_main(lambda: check_recovery(updates_other_prefix=False))
