@@ -122,6 +122,9 @@ class ConnectionState : public ClientContextState {
     }
     has_committed_ = must_throw_error_ = false;
     is_flushing_ = IsAppenderFlush(context);
+    if (is_flushing_) {  // The next COMMIT is for other rows, and so no repetition.
+      previous_commit_error_.clear();
+    }
     if (IsShell(context)) {
       const std::string& query = context.GetCurrentQuery();
       is_import_creation_ = query.starts_with("CREATE TABLE " + queried_table_ + "(\n  \"") &&
