@@ -264,3 +264,10 @@ All 363 mutants of 6b1a7d9c ran in one call, with at most 1,500 seeds each, afte
 | `restore_ignores_its_guard` | Its test passed without the guard. A new one tests the record directly. |
 | `copy_does_not_raise_index` | It now names a unit test. The simulator did not catch it in 1,500 seeds of `--engine`. |
 | `trace_ignores_decided_transfer` | It survived 1,500 seeds of `--transfers`, although seed 260 caught it at 0.5.0. It now names a unit test, which fails with its edit: both leaders crash between the decision and the other shard's resolution. |
+
+All 370 mutants of 49941c5c ran again with at most 1,500 seeds. The simulator caught 315, a unit test 49, and one crashed. The run of `trace_ignores_decided_transfer` was stopped, and four others survived:
+
+| Mutant | Result on a later commit |
+|---|---|
+| `members_read_before_raise`, `earlier_tries_not_searched`, `delta_without_drop` | Caught by seeds 2,090, 3,866 and 4,535, which are within the default limit. |
+| `head_read_precedes_write` | The read of the fence was a second defense. The mutant now removes it too, and its test fails. |

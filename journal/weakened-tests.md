@@ -313,3 +313,14 @@ Four model-run testers who wrote none of these changes have checked them. They f
 | Change | Verdict |
 |---|---|
 | `stored_bytes_ratio` of `reclaim_churn`: 1.5 is `missed`, and 2 is enforced | Weaker. It measures how fast garbage is deleted, and is a cost of [asking all witnesses](bugs/sealer_omits_sole_witness.md). The limit on pauses of the deletions is unchanged. |
+| `later_prefix_gets_other_sequence_offset` and `first_import_after_exchange_duplicates_rows` accept a refusal | Both check its remedy. The first is weaker, since it then checks the order only in an empty table. |
+| `IdleNamespacesShareOnePackAndOneSegmentForEachStep` takes a later id timestamp | Narrower. It has the same limits, but does not bound the segments of [late receipts](bugs/slow_client_clock_shortens_receipt_retention.md). |
+| `test_gateway_late_retries.py` waits for the expiry of a probe's receipt | As strict |
+| The mutant `head_read_precedes_write` also removes the read of the fence | Easier to catch. That read had hidden the mutant from its test. |
+| The mutant `trace_ignores_decided_transfer` names a unit test | Weaker for the simulator |
+| DuckDB's `test_other_columns_are_refused` | Weaker, since the general refusal of mixed tables of 0.5 satisfies it. A new test has four of its six cases. |
+| DuckDB's `use_relations` no longer reuses an earlier relation | Slightly weaker |
+| The reference of the differential test avoids checkpoints, which change the sign of a zero | As strict |
+| `duckdb_temporary_index_fails_after_pool_commit` accepts `deed_committed` | Follows the manual, which has this exception to "a failed commit has no effect". |
+
+Model-run testers who wrote none of these changes gave the verdicts, mostly by reading.

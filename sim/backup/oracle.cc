@@ -46,7 +46,7 @@ Task<Status> BackupOracle::CheckBackup(const NodeClient& destination) {
   const bool is_divided =
       state.contains("pending-enabled") && CountNamesWithPrefix(state, "pending/") > 0;
   const bool is_recovered = state.contains("recovered") && !state.contains(kClaimName);
-  reporter_.Check(!is_recovered || CountNamesWithPrefix(state, kStagedPrefix) == 0,
+  reporter_.Check(!is_recovered || CountNamesWithPrefix(state, kStagedCopyPrefix) == 0,
                   "S161: the recovered pool has staged copies");
   reporter_.Trace("the backup is checked{}", is_divided ? " between two switches" : "");
   const Result<TablePositions> positions =

@@ -83,7 +83,7 @@ std::string GetAssemblyNamespace(std::string_view namespace_name) {
 }
 
 std::string GetStagedName(std::string_view version_digest) {
-  return kStagedPrefix + EncodeHex(version_digest);
+  return kStagedCopyPrefix + EncodeHex(version_digest);
 }
 
 std::string CreateProcessId(Runtime& runtime) {
@@ -361,7 +361,7 @@ Task<Status> Destination::CompleteRun(std::string report) const {
   DEED_CO_RETURN_IF_ERROR(co_await CommitFenced(
       {record, Remove{kBackupNamespace, kSwitchedReportName, {}, /*ignore_missing=*/true}}));
   DEED_CO_RETURN_IF_ERROR(
-      co_await CommitFenced({Drop{kBackupNamespace, kStagedPrefix, /*is_permanent=*/true}}));
+      co_await CommitFenced({Drop{kBackupNamespace, kStagedCopyPrefix, /*is_permanent=*/true}}));
   co_return co_await RemoveAssembledStates();
 }
 
@@ -379,8 +379,8 @@ Task<Status> Destination::EndBackup() const {
   // The pool's own backups need the markers that it has as their source.
   std::erase(state.common_prefixes, kSourceMarkerPrefix);
   // S161: a run may stage its first copy after the listing.
-  std::erase(state.common_prefixes, kStagedPrefix);
-  state.common_prefixes.emplace_back(kStagedPrefix);
+  std::erase(state.common_prefixes, kStagedCopyPrefix);
+  state.common_prefixes.emplace_back(kStagedCopyPrefix);
   for (const std::string& prefix : state.common_prefixes) {
     mutations.emplace_back(Drop{kBackupNamespace, prefix, /*is_permanent=*/true});
   }

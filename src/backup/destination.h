@@ -13,8 +13,8 @@
 namespace deed {
 
 inline constexpr const char* kBackupNamespace = ".deed-backup";
-inline constexpr const char* kClaimName = "claim";       // In kBackupNamespace.
-inline constexpr const char* kStagedPrefix = "staged/";  // In kBackupNamespace.
+inline constexpr const char* kClaimName = "claim";           // In kBackupNamespace.
+inline constexpr const char* kStagedCopyPrefix = "staged/";  // In kBackupNamespace.
 // The start of the owner of every part that a backup binds.
 inline constexpr const char* kBackupOwnerPrefix = "deed-backup-";
 

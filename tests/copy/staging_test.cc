@@ -37,7 +37,7 @@ TEST(StagingTest, ACopyNeedsTheClaimOfARun) {
     ASSERT_TRUE(cluster.scheduler().RunUntil([&] { return process.has_exited(); }));
     EXPECT_EQ(process.exit_status().code(),
               has_claim ? StatusCode::kOk : StatusCode::kPreconditionFailed);
-    EXPECT_EQ(list_parts(kBackupNamespace, kStagedPrefix).size(), has_claim ? 1 : 0);
+    EXPECT_EQ(list_parts(kBackupNamespace, kStagedCopyPrefix).size(), has_claim ? 1 : 0);
   }
 }
 

@@ -1,0 +1,12 @@
+# A repair loses parts of an exchange whose records are lost on both sides
+
+**Open. Found by** seed 20062048 of the simulator, at 49941c5c and at fcde7564. It was not reproduced on real processes.
+
+**How it shows.** All nodes crash just after an exchange of a split table, and six recent segments of two logs are damaged. After a repair with `--discard-lost --divide-transactions`, two parts are in neither table, and have no copy. The repair lists both tables as having lost changes.
+
+**Cause.** The lost segments had all three records that name these parts: their staging and their binding in the target, and their removal from the source. The source's state still had that removal, probably from a checkpoint.
+The target had the first of the two records of its intent, so the repair did not count the exchange as divided.
+
+**Failed attempt.** A pending transfer that lacks staged parts was counted as divided. The repair then copied the parts of the one intact removal, but not those two, since it takes copies only from the records of removals. The change was not kept.
+
+**Test.** `deed-sim --seed 20062048` at those commits. It has no expected failure of its own.
