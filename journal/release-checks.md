@@ -1,6 +1,6 @@
-# Release checks of 0.5.0
+# Release checks
 
-These are the checks that CI does not run. A model that wrote none of the code ran them on commit 5868c0e5, on a 32-core machine with a load average of 28 to 96.
+These are the checks that CI does not run. The last section covers 0.6.0, and the others 0.5.0. For that release, a model that wrote none of the code ran them on commit 5868c0e5, on a 32-core machine with a load average of 28 to 96.
 
 ## Reproductions
 
@@ -62,3 +62,14 @@ To find the breaks, the end-to-end tests of 0.4.0 ran against the new programs, 
 | 5 | A fixed bug, a half-closed connection that now gets its outcome, a node that has a lost segment in memory, and the claim and the import markers in a backup |
 
 No option of a command was removed. Nine counters were, which the changelog lacked, as it did that the command of 0.4 rejects aligned ids, and that the first update of a backup commits its parts again.
+
+## Version 0.6.0
+
+These model-run checks ran on 49941c5c and on later commits of that version, beside other work.
+
+| Check | Result |
+|---|---|
+| New simulator seeds from 20,000,000: 35,000 of the main scenario, 10,500 with `--damage`, and at least 1,500 of each other scenario | [One failed](bugs/exchange_with_lost_records_on_both_sides_loses_parts.md). |
+| 66 recorded histories, with about 72,000 operations and 770 faults | No violation |
+| `tests/ceph` | Both tests passed. |
+| The Debian package, the tarball and the wheel, outside the checkout | The commands of the README and the examples work. The systemd unit and the container were not started. |

@@ -1,6 +1,6 @@
 # A restore between two copies of a DuckDB table mixed their added columns
 
-- **Found by:** a model-run reading of the code. The model-run fixer `duck2` reproduced it with the first test below.
+- **Found by:** a model-run reading of the code. It was reproduced with the first test below.
 - **Symptom:** Two copies of one table had added different columns. After `deed restore --keep-existing --restart` of one into the other, scans accepted the restored parts without an error.
 - **Cause:** [The identity check](duckdb_undo_of_drop_returns_nulls.md) trusts a part with the table's id, and copies share that id. The scan omits a stored column that the table lacks, and casts one of another type.
 - **Fix:** Scans, updates and merges compare the added columns of each Parquet file with the definition, and refuse a part whose names or types differ. A transaction therefore no longer follows the merges after another one's `ALTER TABLE`, and still gets `deed_conflict`.

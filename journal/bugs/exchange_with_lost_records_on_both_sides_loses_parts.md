@@ -9,4 +9,4 @@ The target had the first of the two records of its intent, so the repair did not
 
 **Failed attempt.** A pending transfer that lacks staged parts was counted as divided. The repair then copied the parts of the one intact removal, but not those two, since it takes copies only from the records of removals. The change was not kept.
 
-**Test.** `deed-sim --seed 20062048` at those commits. It has no expected failure of its own.
+**Test.** `KnownBugAnExchangeWithLostRecordsOnBothSidesLosesParts` runs that seed, and is skipped if the seed no longer reaches the bug.

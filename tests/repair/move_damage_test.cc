@@ -22,6 +22,15 @@ TEST_P(MoveDamageSeedTest, RepairKeepsEachPartWithIntactRecords) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MoveDamageSeedTest, ::testing::Range<uint64_t>(0, 160, 20));
 
+// Expected to fail. A change of the code can give this seed another run, which skips the test.
+TEST(MoveDamageBugTest, KnownBugAnExchangeWithLostRecordsOnBothSidesLosesParts) {
+  const auto violations = sim::RunMoveDamageScenario(20062048, false).violations;
+  if (violations.empty()) {
+    GTEST_SKIP() << "the seed no longer reaches this bug";
+  }
+  EXPECT_THAT(violations, ::testing::Each(HasSubstr("neither in a table nor copied")));
+}
+
 class MoveDamageTest : public ::testing::Test, public RepairCluster {
  protected:
   MoveDamageTest() {
