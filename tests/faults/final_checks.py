@@ -152,10 +152,11 @@ def find_excess_keys(cluster: LocalCluster, keys: list[str]) -> list[str]:
                 collector_keys.append(key)
             case _:
                 data_keys.append(key)
-    if data_keys and not are_receipt_packs(cluster, data_keys):
-        return data_keys
+    # This precedes the fsck of the next check, whose pin keeps the collector's objects.
     if len(collector_keys) > MAX_COLLECTOR_OBJECT_COUNT:
         return collector_keys
+    if data_keys and not are_receipt_packs(cluster, data_keys):
+        return data_keys
     for log_id, log_keys in slot_keys.items():
         if not all(is_control_slot(cluster, key, log_id in open_log_ids) for key in log_keys):
             return log_keys

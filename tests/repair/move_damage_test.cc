@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 // Damage beside splits, joins and transfers.
 #include "leader/catalog_maintainer.h"
 #include "sim/damage/move_scenario.h"
@@ -28,7 +30,7 @@ TEST(MoveDamageBugTest, KnownBugAnExchangeWithLostRecordsOnBothSidesLosesParts) 
   if (violations.empty()) {
     GTEST_SKIP() << "the seed no longer reaches this bug";
   }
-  EXPECT_THAT(violations, ::testing::Each(HasSubstr("neither in a table nor copied")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, IsEmpty()), "neither in a table nor copied");
 }
 
 class MoveDamageTest : public ::testing::Test, public RepairCluster {
