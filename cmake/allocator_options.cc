@@ -1,9 +1,11 @@
 // Part of every program that links mimalloc.
 #include <mimalloc.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <memory>
 
 #include "runtime/allocator.h"
 
@@ -24,6 +26,22 @@ void SetDecommitDelay(int delay_ms) {
 }  // namespace
 
 void ReturnFreedMemoryAtOnce() { SetDecommitDelay(0); }
+
+bool PreallocateMemory(size_t byte_count) {
+  constexpr size_t kArenaBlockBytes = size_t{64} << 20;  // An arena is aligned to its blocks.
+  const size_t size = (byte_count + kArenaBlockBytes - 1) / kArenaBlockBytes * kArenaBlockBytes;
+  size_t mapped_size = size + kArenaBlockBytes;
+  void* start =
+      mmap(nullptr, mapped_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED || std::align(kArenaBlockBytes, size, start, mapped_size) == nullptr) {
+    return false;
+  }
+  madvise(start, size, MADV_HUGEPAGE);
+  std::memset(start, 0, size);
+  // mimalloc never decommits memory that it takes for large pages.
+  return mi_manage_os_memory(start, size, /*is_committed=*/true, /*is_large=*/true,
+                             /*is_zero=*/true, /*numa_node=*/-1);
+}
 
 }  // namespace deed
 

@@ -7,13 +7,13 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
-#include <map>
 #include <string>
 #include <thread>
 
 #include "cli/option_validators.h"
 #include "emulator/control_api.h"
 #include "emulator/emulator.h"
+#include "runtime/allocator.h"
 #include "runtime/file_limit.h"
 #include "runtime/termination_signals.h"
 
@@ -86,13 +86,12 @@ void AddLimitOptions(CLI::App& app, StoreModelOptions& options) {
 }
 
 void AddModelOptions(CLI::App& app, StoreModelOptions& options) {
-  static const std::map<std::string, LatencyModel> kLatencyModels{
-      {"s3", kS3Latency}, {"express", kExpressLatency}, {"none", kNoLatency}};
   options.latency = kS3Latency;
   app.add_option_function<std::string>(
-         "--latency", [&](const std::string& name) { options.latency = kLatencyModels.at(name); },
+         "--latency",
+         [&](const std::string& name) { options.latency = GetLatencyModels().at(name); },
          "Latency model")
-      ->check(CLI::IsMember(kLatencyModels))
+      ->check(CLI::IsMember(GetLatencyModels()))
       ->default_str("s3");
   // CLI11 applies options in the order of their definition, so these two modify --latency.
   app.add_option("--connection-bandwidth", options.latency.bytes_per_second,
@@ -104,6 +103,8 @@ void AddModelOptions(CLI::App& app, StoreModelOptions& options) {
       ->check(RequireDecimal(0.0, 1.0));
   app.add_flag("--late-visibility", options.has_late_visibility,
                "Apply each write only just before its reply");
+  app.add_flag("--random-etags", options.has_random_etags,
+               "Give uploads random ETags instead of their MD5, as S3 does with SSE-KMS");
   app.add_option("--seed", options.seed, "Seed of the latencies and of faults without their own")
       ->transform(RequireInteger());
   app.add_option("--stats-depth", options.statistics_group_depth,
@@ -128,6 +129,19 @@ void AddModelOptions(CLI::App& app, StoreModelOptions& options) {
                "Defect: do not state the object's size in the error for an unsatisfiable range");
   app.add_flag("--versioned", options.defects.is_versioned,
                "Defect: report that versioning is enabled");
+}
+
+// The first access to a page takes 10% to 50% of the CPU time of a growing store on a virtual
+// machine (journal/emulator-cpu.md). The option is off by default, since it delays the start.
+void AddMemoryOption(CLI::App& app) {
+  const auto preallocate = [](uint64_t byte_count) {
+    if (byte_count > 0 && PreallocateMemory != nullptr && !PreallocateMemory(byte_count)) {
+      throw CLI::ValidationError("--preallocate", fmt::format("cannot map {} bytes", byte_count));
+    }
+  };
+  app.add_option_function<uint64_t>("--preallocate", preallocate,
+                                    "Fault in this much memory for objects before the start")
+      ->transform(RequireByteCount());
 }
 
 int RunEmulator(const EmulatorOptions& options) {
@@ -162,6 +176,7 @@ int main(int argc, char** argv) {
   deed::AddShardOptions(app, options.shards);
   deed::AddModelOptions(app, options.model);
   deed::AddLimitOptions(app, options.model);
+  deed::AddMemoryOption(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

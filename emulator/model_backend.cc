@@ -89,18 +89,28 @@ S3ObjectInfo DescribeObject(const StoredObject& object) {
   return info;
 }
 
+std::string GenerateHexId(const S3Request& request) {
+  return EncodeHex(ViewBytes(request.exchange.GetLoop().GenerateBytes<16>()));
+}
+
 // Hashes each piece as it arrives, while it is still in the cache.
-Task<Result<StoredObject>> ReceiveObject(S3BodyStream& body, bool is_hashed = true) {
+Task<Result<StoredObject>> ReceiveObject(const S3Request& request, S3BodyStream& body,
+                                         bool has_random_etag) {
   StoredObject object;
-  EtagHasher hasher;
+  std::optional<EtagHasher> hasher;
+  if (!has_random_etag) {
+    hasher.emplace();
+  }
   for (bool has_ended = false; !has_ended;) {
     DEED_CO_ASSIGN_OR_RETURN(Cord piece, co_await body.ReadPiece());
     has_ended = piece.empty();
-    hasher.Update(is_hashed ? piece : Cord());
+    if (hasher) {
+      hasher->Update(piece);
+    }
     object.body.Append(std::move(piece));
   }
   object.size = object.body.size();
-  object.etag = hasher.Finish();
+  object.etag = hasher ? hasher->Finish() : GenerateHexId(request);
   co_return object;
 }
 
@@ -185,7 +195,8 @@ Task<Status> ModelBackend::DeleteBucket(const S3Request& request) {
 Task<Result<S3ObjectInfo>> ModelBackend::PutObject(const S3Request& request, S3BodyStream& body,
                                                    HttpHeaders metadata,
                                                    S3WriteCondition condition) {
-  const bool has_md5_etag = !IsDirectoryBucket(request.bucket);
+  const bool has_random_etag =
+      model_.options().has_random_etags || IsDirectoryBucket(request.bucket);
   std::optional<LenientBodyStream> lenient_body;
   if (const StoreDefects& defects = model_.options().defects;
       defects.ignores_amz_checksums || defects.ignores_content_md5) {
@@ -193,10 +204,7 @@ Task<Result<S3ObjectInfo>> ModelBackend::PutObject(const S3Request& request, S3B
   }
   DEED_CO_ASSIGN_OR_RETURN(
       StoredObject object,
-      co_await ReceiveObject(lenient_body ? *lenient_body : body, has_md5_etag));
-  if (!has_md5_etag) {
-    object.etag = EncodeHex(ViewBytes(request.exchange.GetLoop().GenerateBytes<16>()));
-  }
+      co_await ReceiveObject(request, lenient_body ? *lenient_body : body, has_random_etag));
   object.metadata = EncodeMetadata(metadata);
   co_return co_await ExecutePut(request, std::move(object), std::move(condition), PutKind::kUpload);
 }
@@ -263,8 +271,7 @@ Task<Result<S3ListPage>> ModelBackend::ListObjects(const S3Request& request, S3L
 Task<Result<std::string>> ModelBackend::CreateUpload(const S3Request& request,
                                                      HttpHeaders metadata) {
   DEED_CO_RETURN_IF_ERROR((co_await ExecutePut(request, {}, {}, PutKind::kStaging)).status());
-  const std::string upload_id =
-      EncodeHex(ViewBytes(request.exchange.GetLoop().GenerateBytes<16>()));
+  const std::string upload_id = GenerateHexId(request);
   const MultipartUpload upload(buckets_.uploads(), request, upload_id);
   DEED_CO_RETURN_IF_ERROR(co_await RunBlockingWork(
       request, [upload, metadata] { return upload.Create(EncodeMetadata(metadata)); }));
@@ -273,7 +280,8 @@ Task<Result<std::string>> ModelBackend::CreateUpload(const S3Request& request,
 
 Task<Result<S3ObjectInfo>> ModelBackend::UploadPart(const S3Request& request, std::string upload_id,
                                                     uint64_t part_number, S3BodyStream& body) {
-  DEED_CO_ASSIGN_OR_RETURN(StoredObject part, co_await ReceiveObject(body));
+  DEED_CO_ASSIGN_OR_RETURN(
+      StoredObject part, co_await ReceiveObject(request, body, model_.options().has_random_etags));
   DEED_CO_ASSIGN_OR_RETURN(const auto info,
                            co_await ExecutePut(request, part, {}, PutKind::kStaging));
   part.modified_time_ms = info.modified_time_ms;

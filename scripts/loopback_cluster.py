@@ -116,7 +116,9 @@ class LoopbackCluster(contextlib.ExitStack):
     def _start_emulator(self) -> None:
         address = f"127.0.0.1:{find_free_ports(1).start}"
         self.access = ClusterAccess(f"http://{address}", secrets.token_hex(16))
-        arguments = [f"--threads={self._store_thread_count}"] if self._store_thread_count else []
+        arguments = ["--random-etags"]
+        if self._store_thread_count:
+            arguments.append(f"--threads={self._store_thread_count}")
         if self._has_tls_store:
             certificate, key = create_certificate(self.directory, "store")
             self.access = ClusterAccess(f"https://{address}", self.access.secret, certificate)

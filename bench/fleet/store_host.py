@@ -33,7 +33,7 @@ class StoreHost(HostRun):
 
     def start_servers(self) -> None:
         options, certificate = self.options, self.options.tls_certificate_file
-        arguments = ["--enforce-prefix-rates", "--exempt-client", PROBE_CLIENT]
+        arguments = ["--random-etags", "--enforce-prefix-rates", "--exempt-client", PROBE_CLIENT]
         arguments += [f"--tls-certificate-file={certificate}", f"--shard-ca-file={certificate}"]
         arguments += [f"--tls-key-file={options.tls_key_file}", f"--seed={self._shard_index}"]
         arguments += [f"--max-local-bytes={int(MEMORY_BYTES * LOCAL_MEMORY_FRACTION)}"]

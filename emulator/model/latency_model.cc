@@ -44,4 +44,11 @@ Duration LatencyModel::GetTransferTime(uint64_t byte_count) const {
   return std::chrono::duration_cast<Duration>(1s * seconds);
 }
 
+std::map<std::string, LatencyModel> GetLatencyModels() {
+  return {{"s3", kS3Latency},
+          {"short-tail", kShortTailLatency},
+          {"express", kExpressLatency},
+          {"none", kNoLatency}};
+}
+
 }  // namespace deed

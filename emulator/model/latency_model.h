@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string>
 #include <string_view>
 
 #include "emulator/model/seeded_random.h"
@@ -34,7 +36,12 @@ struct LatencyModel {
 };
 
 inline constexpr LatencyModel kS3Latency{{60ms, 200ms}, {25ms, 100ms}, 90 << 20};
+// The figures that turbopuffer publishes. Repeats and hedges gain less than with kS3Latency.
+inline constexpr LatencyModel kShortTailLatency{{100ms, 195ms}, {63ms, 78ms}, 90 << 20};
 inline constexpr LatencyModel kExpressLatency{{7ms, 20ms}, {3ms, 10ms}, 90 << 20};
 inline constexpr LatencyModel kNoLatency{};
+
+// Returns the models by their names on command lines.
+std::map<std::string, LatencyModel> GetLatencyModels();
 
 }  // namespace deed

@@ -54,6 +54,9 @@ struct StoreModelOptions {
   size_t statistics_group_depth = 1;
   // ModelStore derives an ETag from at most this many final bytes of a body, which saves time.
   size_t max_etag_input_bytes = SIZE_MAX;
+  // Uploads over HTTP get random ETags instead of their MD5, which saves about 40% of the CPU time
+  // (journal/emulator-cpu.md). It is for benchmarks, because some clients verify the MD5.
+  bool has_random_etags = false;
 };
 
 struct AppliedChange {

@@ -147,6 +147,11 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
       ->check(CLI::Range(1.0, 4.0));
   app.add_option("--busy-load", parameters.placement.busy_load,
                  "The load from which a log attracts tables; 1e9 keeps them at their writers");
+  app.add_option_function<std::string>(
+         "--latency",
+         [&latency](const std::string& name) { latency = GetLatencyModels().at(name); },
+         "The store's latency model, which the next options modify")
+      ->check(CLI::IsMember(GetLatencyModels()));
   app.add_option_function<uint64_t>(
       "--connection-mib", [&latency](uint64_t mib) { latency.bytes_per_second = mib << 20; },
       "MiB/s of one store request");

@@ -106,7 +106,7 @@ Result<bench::BenchResult> RunOnOwnCluster(CommonOptions common, const BenchArgu
   }
   fs::create_directory(fs::path(directory) / "logs", ignored);
   ClusterPlan plan{.node_count = arguments.node_count,
-                   .emulator_arguments = {"--latency", arguments.latency_model},
+                   .emulator_arguments = {"--latency", arguments.latency_model, "--random-etags"},
                    .node_arguments = arguments.node_settings.GetGivenArguments()};
   DEED_ASSIGN_OR_RETURN(const ClusterFile cluster,
                         ClusterLauncher(common, directory, std::move(plan)).Launch());
@@ -274,7 +274,7 @@ void AddClusterOptions(CLI::App& command, BenchArguments& arguments) {
       ->transform(RequireInteger(1, 2000))
       ->capture_default_str();
   group.add_option("--latency", arguments.latency_model, "The emulator's latency model")
-      ->check(CLI::IsMember({"s3", "express", "none"}))
+      ->check(CLI::IsMember({"s3", "short-tail", "express", "none"}))
       ->capture_default_str();
   arguments.node_settings.AddOptions(group);
   group.callback([&] { arguments.has_cluster_options = group.count_all() > 0; });

@@ -149,7 +149,7 @@ void AddClusterCommands(Program& program) {
       ->transform(RequireInteger(1, kMaxNodeCount))
       ->capture_default_str();
   up.add_option("--latency", arguments->latency_model, "The emulator's latency model (default: s3)")
-      ->check(CLI::IsMember({"s3", "express", "none"}));
+      ->check(CLI::IsMember({"s3", "short-tail", "express", "none"}));
   up.add_flag("--in-memory", arguments->is_in_memory, "Keep the pool in memory, not in DIR/store");
   up.add_flag("--zonal-logs", arguments->has_zonal_logs,
               "Keep the logs in three emulated zonal buckets");

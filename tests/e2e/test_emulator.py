@@ -300,6 +300,15 @@ def test_data_directory_keeps_acknowledged_writes_after_sigkill(start_emulator, 
     assert "second" in restarted.run_aws("s3", "ls")
 
 
+def test_random_etags_distinguish_writes_of_equal_bytes(start_emulator):
+    emulator = start_emulator("--random-etags", "--preallocate", "1MiB")
+    first, second = (emulator.request("PUT", "key", b"body").headers["etag"] for _ in range(2))
+    assert first != second
+    assert emulator.request("GET", "key").headers["etag"] == second
+    emulator.request("PUT", "key", b"next", {"if-match": first}).expect(412)
+    emulator.request("PUT", "key", b"next", {"if-match": second}).expect(200)
+
+
 def test_truncated_object_file_stops_the_start(start_emulator, tmp_path):
     emulator = start_emulator("--data-dir", tmp_path)
     emulator.request("PUT", "key", b"body").expect(200)

@@ -97,6 +97,9 @@ TEST(LatencyTest, ModelsHaveTheDocumentedPercentiles) {
   ExpectPercentiles(s3, 25, 100, [&] { std::ignore = s3.Get("key"); });
   s3.server.SetFaults({{.latency_multiplier = 2}});
   ExpectPercentiles(s3, 120, 400, [&] { s3.Create("key"); });
+  ModelFixture short_tail({.latency = GetLatencyModels().at("short-tail")});
+  ExpectPercentiles(short_tail, 100, 195, [&] { short_tail.Create("key"); });
+  ExpectPercentiles(short_tail, 63, 78, [&] { std::ignore = short_tail.Get("key"); });
   ModelFixture express({.latency = kExpressLatency});
   ExpectPercentiles(express, 7, 20, [&] { express.Create("key"); });
   ExpectPercentiles(express, 3, 10, [&] { std::ignore = express.Get("key"); });
