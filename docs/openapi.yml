@@ -17,6 +17,7 @@ paths:
       parameters:
       - {$ref: '#/components/parameters/Idempotency-Key'}
       - {$ref: '#/components/parameters/overwrite'}
+      - {$ref: '#/components/parameters/background'}
       - {$ref: '#/components/parameters/If-Match'}
       - {$ref: '#/components/parameters/If-None-Match'}
       requestBody:
@@ -593,6 +594,11 @@ components:
       in: query
       description: Also binds a name that exists.
       schema: {type: boolean}
+    background:
+      name: background
+      in: query
+      description: Marks work that no client waits for, so that it delays no other publish.
+      schema: {type: boolean}
     version:
       name: version
       in: query
@@ -1065,6 +1071,7 @@ components:
         attributes: {$ref: '#/components/schemas/Attributes'}
         ttl_ms: {type: integer, format: int64}
         sequence: {type: integer, format: int64}
+        background: {type: boolean}
     RemoveMutation:
       type: object
       required: [type, namespace, name]

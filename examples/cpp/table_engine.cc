@@ -174,6 +174,7 @@ void MergeParts(const Table& table, const std::string& claim_version) {
   }
   deed::Put merged = CreateDataPart(table, rows);
   merged.sequence = max_block_number;  // It precedes the parts that were inserted during the merge.
+  merged.is_background = true;
   mutations.emplace_back(std::move(merged));
   (void)CommitOrExit(table.node, std::move(mutations));
 }

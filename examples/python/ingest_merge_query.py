@@ -31,7 +31,7 @@ def merge_parts(client: Client, table: str) -> None:
     column = b"".join(client.read_file(part, COLUMN_PATH) for part in sources)
     removals = [Remove(table, part.name, if_version=part.version) for part in sources]
     exit_unless_committed(
-        client.commit([*removals, Put(table, "all_1_3_1", {COLUMN_PATH: column})])
+        client.commit([*removals, Put(table, "all_1_3_1", {COLUMN_PATH: column}, background=True)])
     )
 
 

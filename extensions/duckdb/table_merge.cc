@@ -109,7 +109,9 @@ MergeResult MergeTable(ClientContext& context, Pool& pool, const std::string& na
     const ScanSource source{
         &pool, namespace_name, {table, &table->definition}, [&] { return group; }};
     for (const auto& part : RewriteParts(context, source, {}, /*keeps_local_copies=*/false)) {
-      mutations.emplace_back(part->CreatePut(namespace_name));
+      deed::Put put = part->CreatePut(namespace_name);
+      put.is_background = true;
+      mutations.emplace_back(std::move(put));
       new_parts.push_back(part);
     }
     for (const auto& part : group) {

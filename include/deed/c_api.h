@@ -82,6 +82,7 @@ struct DeedMutation {
   bool ignore_missing;
   bool is_empty;
   bool is_permanent;
+  bool is_background;
 };
 
 struct DeedOperationId {

@@ -36,6 +36,9 @@ struct Put {
   // For the copy of a table. If positive, it is the part's PartInfo::sequence, and its shard
   // assigns only higher ones afterwards. Nothing checks that it is unique.
   uint64_t sequence = 0;
+  // Marks work that no client waits for, such as the output of a merge. Its commit takes longer,
+  // but its bytes do not delay other publishes. It does not change the result.
+  bool is_background = false;
 };
 
 struct Remove {

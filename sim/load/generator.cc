@@ -241,6 +241,7 @@ Task<> Generator::MergeParts(std::vector<GeneratedPart> sources) {
   GeneratedPart output =
       CreatePart(sources.back().target, sources.back().partition, "merged_", size);
   Operation operation = CreatePut(output);
+  std::get<Put>(operation.mutations.front()).is_background = workload_.marks_merges != 0;
   if (random_.DrawBool(workload_.merge_rename_fraction)) {
     std::get<Put>(operation.mutations.front()).name.insert(output.partition.size(), "tmp_");
     const Outcome outcome = co_await client_.Commit(operation);

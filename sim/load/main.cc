@@ -83,6 +83,8 @@ void AddLoadOptions(CLI::App& app, Parameters& parameters) {
   app.add_option("--part-p99-bytes", workload.part_p99_bytes)->check(CLI::Range(1, 1 << 21));
   app.add_option("--merge-sources", workload.merge_source_count, "0 disables merges")
       ->check(CLI::Range(0, 1000));
+  app.add_option("--mark-merges", workload.marks_merges, "1 marks their outputs as background work")
+      ->check(CLI::Range(0, 1));
   app.add_option("--lifetime", workload.lifetime_s,
                  "If positive, seconds until a merge output is removed")
       ->check(CLI::Range(0, kMaxSeconds));

@@ -79,6 +79,9 @@ HttpRequestHead CreatePublishRequest(const Put& put, const OperationId& operatio
   if (put.overwrite) {
     AddParameter("overwrite", "true", head);
   }
+  if (put.is_background) {
+    AddParameter("background", "true", head);
+  }
   if (put.if_version) {
     head.headers.emplace_back("If-Match", QuoteEtag(*put.if_version));
   }

@@ -84,17 +84,24 @@ Cord EncodeTransaction(const Operation& operation, const std::vector<std::string
   for (size_t index = 0; index < upload_ids.size(); ++index) {
     mutations[index]["upload_id"] = upload_ids[index];
   }
+  if (operation.is_background) {
+    mutations[0]["background"] = true;
+  }
   if (!operation.removed_paths.empty()) {
     mutations[0]["remove_paths"] = operation.removed_paths;
   }
   return Cord(R"({"mutations":)" + mutations.dump() + "}");
 }
 
-HttpRequestHead CreatePublishHead(const Mutation& put) {
+HttpRequestHead CreatePublishHead(const Operation& operation) {
+  const Mutation& put = operation.mutations[0];
   HttpRequestHead head{.method = "PUT",
                        .target = GetNamespacePath(put.namespace_name) + "/parts/" +
                                  PercentEncode(put.name) +
                                  (put.is_overwrite ? "?overwrite=true" : "")};
+  if (operation.is_background) {
+    head.target += put.is_overwrite ? "&background=true" : "?background=true";
+  }
   if (put.if_version) {
     head.headers.emplace_back("If-Match", '"' + *put.if_version + '"');
   }
@@ -265,7 +272,7 @@ Task<> Client::RunTry(PendingOperation& pending, TryKind kind) {
   if (kind == TryKind::kSubmit) {
     call.mutations = operation.mutations;
     if (IsPublish(operation)) {
-      head = CreatePublishHead(operation.mutations[0]);
+      head = CreatePublishHead(operation);
     }
     body = IsPublish(operation)
                ? operation.archives[0]

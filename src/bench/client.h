@@ -24,6 +24,7 @@ struct Operation {
   std::vector<history::Mutation> mutations;
   std::vector<Cord> archives;  // Of the first mutations, which are puts or derived clones.
   std::vector<std::string> removed_paths;  // Of a derived clone.
+  bool is_background = false;              // Of the first mutation, which is then a put.
 };
 
 struct OperationResult {

@@ -33,6 +33,7 @@ Task<> Generator::Merge(std::vector<Part> sources) {
   Part written = output;
   written.name.insert(client_.GetNamePrefix().size() + partition.size(), is_renamed ? "tmp_" : "");
   Operation operation = co_await CreatePut(written);
+  operation.is_background = workload_.marks_merges != 0;
   if (is_renamed) {
     if (!co_await Commit(std::move(operation), written, std::nullopt)) {
       co_return;

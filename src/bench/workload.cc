@@ -39,6 +39,7 @@ constexpr auto kFields = std::to_array<Field>({
     {"schema_changes_per_second", &Workload::schema_changes_per_second, 0, 1e6},
     {"merge_source_count", &Workload::merge_source_count, 0, 10'000},
     {"merge_rename_fraction", &Workload::merge_rename_fraction, 0, 1},
+    {"marks_merges", &Workload::marks_merges, 0, 1},
     {"lifetime_s", &Workload::lifetime_s, 0, 86'400},
     {"large_part_fraction", &Workload::large_part_fraction, 0, 1},
     {"large_part_min_bytes", &Workload::large_part_min_bytes, 1, kMaxPartBytes},

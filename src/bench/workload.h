@@ -38,7 +38,8 @@ struct Workload {
 
   uint64_t merge_source_count = 8;  // 0 disables merges.
   double merge_rename_fraction = 0.5;
-  double lifetime_s = 0;  // Of the parts that are not merged further. 0 keeps them.
+  uint64_t marks_merges = 0;  // 1 marks their outputs as background work.
+  double lifetime_s = 0;      // Of the parts that are not merged further. 0 keeps them.
 
   double large_part_fraction = 0;
   uint64_t large_part_min_bytes = 2 << 20;

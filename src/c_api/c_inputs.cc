@@ -51,7 +51,8 @@ Result<Mutation> ExtractMutation(DeedMutation& input) {
                         .overwrite = take(input.overwrite),
                         .attributes = ConvertAttributes(take(input.attributes)),
                         .is_empty = take(input.is_empty),
-                        .ttl = ConvertDuration(take(input.ttl_ms), {})});
+                        .ttl = ConvertDuration(take(input.ttl_ms), {}),
+                        .is_background = take(input.is_background)});
   }
   if (type == "remove") {
     return Mutation(Remove{namespace_name, take_string(input.name), take_condition(),
@@ -124,7 +125,8 @@ Status CheckFieldsAreCleared(const DeedMutation& input) {
                                                       {"overwrite", input.overwrite},
                                                       {"ignore_missing", input.ignore_missing},
                                                       {"is_empty", input.is_empty},
-                                                      {"is_permanent", input.is_permanent}};
+                                                      {"is_permanent", input.is_permanent},
+                                                      {"is_background", input.is_background}};
   for (const auto& [name, is_set] : fields) {
     if (is_set) {
       return MakeError(StatusCode::kInvalidArgument, "a {} has no field {}", input.type, name);

@@ -267,6 +267,7 @@ void AddMutationCommands(Program& program) {
   publish.AddPartName();
   publish.AddField("DIRECTORY", "directory", "The part's files");
   publish.AddFlag("--overwrite", "overwrite", "Replace any current version");
+  publish.AddFlag("--background", "background", "Commit later, so as not to delay other publishes");
   publish.AddField<uint64_t>("--ttl-ms", "ttl_ms", "Have a server remove the part after this time")
       ->transform(RequireInteger());
 

@@ -84,6 +84,7 @@ Result<Put> ParsePut(const ApiRequest& request) {
   Put put{.namespace_name = request.namespace_name, .name = request.name};
   DEED_ASSIGN_OR_RETURN(put.if_version, GetExpectedVersion(request));
   DEED_ASSIGN_OR_RETURN(put.overwrite, request.GetBooleanParameter("overwrite"));
+  DEED_ASSIGN_OR_RETURN(put.is_background, request.GetBooleanParameter("background"));
   const std::optional<std::string_view> if_none_match = request.FindHeader("If-None-Match");
   if (if_none_match.value_or("*") != "*") {
     return MakeError(StatusCode::kInvalidArgument, "If-None-Match of a publish must be *");

@@ -58,7 +58,7 @@ std::vector<Route> CreateRoutes() {
       {.method = "PUT",
        .pattern = part,
        .handler = HandlePublish,
-       .inputs = {.parameters = {"overwrite"},
+       .inputs = {.parameters = {"overwrite", "background"},
                   .headers = {"If-Match", "If-None-Match"},
                   .has_body = true},
        .has_operation_id = true,

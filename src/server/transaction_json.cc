@@ -33,7 +33,8 @@ Put ReadPut(FieldReader& fields, const UploadFinder& find_upload) {
           .attributes = fields.ReadAttributes().value_or(Attributes()),
           .is_empty = fields.ReadFlag("empty"),
           .ttl = std::chrono::milliseconds(fields.ReadUnsigned("ttl_ms").value_or(0)),
-          .sequence = fields.ReadUnsigned("sequence").value_or(0)};
+          .sequence = fields.ReadUnsigned("sequence").value_or(0),
+          .is_background = fields.ReadFlag("background")};
   if (!put.is_empty) {
     put.upload = find_upload(fields.ReadRequired("upload_id"));
   } else if (fields.ReadOptional("upload_id")) {

@@ -89,6 +89,7 @@ class Client(ViewCalls):
         overwrite: bool = False,
         attributes: Mapping[str, str | bytes] | None = None,
         ttl_ms: int | None = None,
+        background: bool = False,
         operation_id: str | None = None,
     ) -> Outcome:
         """Streams a part and binds its name; by default only if the name is absent."""
@@ -100,6 +101,7 @@ class Client(ViewCalls):
             overwrite=overwrite,
             attributes=attributes,
             ttl_ms=ttl_ms,
+            background=background or None,
         )
         if attributes or ttl_ms is not None:  # Only a transaction has fields for them.
             return self.commit([put], operation_id=operation_id)
@@ -107,7 +109,10 @@ class Client(ViewCalls):
         headers = {"Idempotency-Key": operation_id}
         if if_version is not None:
             headers["If-Match"] = f'"{if_version}"'
-        query = {"overwrite": "true" if overwrite else None}
+        query = {
+            "overwrite": "true" if overwrite else None,
+            "background": "true" if background else None,
+        }
         path = format_path(namespace, "parts", name)
         request = Request("PUT", path, query, headers, Archive(files))
         return self._request_outcome(request, namespace, operation_id)

@@ -60,6 +60,8 @@ class Put:
     """A server removes the part after this time. To renew it, put it again with `if_version`."""
     sequence: int | None = None
     """For the copy of a table: the part gets this sequence, and later parts get higher ones."""
+    background: bool | None = None
+    """Marks work that no client waits for, such as a merge, so that it delays no other publish."""
 
 
 @dataclass(frozen=True)

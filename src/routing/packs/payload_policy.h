@@ -14,6 +14,11 @@ enum class PackQueue {
   kBackground,  // Fewer and larger packs, for merge outputs.
 };
 
+struct PayloadTraits {
+  size_t size_bytes = 0;
+  bool is_background = false;  // See Put::is_background.
+};
+
 // What the origin of an operation knows about the path to its leader.
 struct LeaderPath {
   LinkState state = LinkState::kSpare;
@@ -23,6 +28,6 @@ struct LeaderPath {
 
 // Returns the queue for the payload of `operation`, or nullopt if it should travel inline.
 std::optional<PackQueue> SelectPackQueue(const FlowTuning& tuning, const pb::Operation& operation,
-                                         size_t payload_bytes, const LeaderPath& path);
+                                         PayloadTraits payload, const LeaderPath& path);
 
 }  // namespace deed

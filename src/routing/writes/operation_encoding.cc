@@ -217,6 +217,10 @@ Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutati
                      kMaxBulkMutationsPerTransaction);
   }
   EncodedTransaction encoded = EncodeUnchecked(mutations);
+  encoded.is_background = std::ranges::any_of(mutations, [](const Mutation& mutation) {
+    const Put* put = std::get_if<Put>(&mutation);
+    return put != nullptr && put->is_background;
+  });
   for (int index = 0; index < encoded.operation.mutations_size(); ++index) {
     const pb::Mutation& mutation = encoded.operation.mutations(index);
     const Status status = mutation.has_content() && encoded.uploads[index] != nullptr

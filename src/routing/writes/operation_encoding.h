@@ -18,7 +18,8 @@ struct EncodedTransaction {
   std::string home;
   // By mutation index; null where there is none or it was lost.
   std::vector<Upload> uploads;
-  Caller* caller = nullptr;  // See PeerRequest::caller.
+  bool is_background = false;  // See Put::is_background.
+  Caller* caller = nullptr;    // See PeerRequest::caller.
   RequestTrace* trace = nullptr;
 };
 

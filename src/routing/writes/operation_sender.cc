@@ -188,7 +188,8 @@ std::optional<PackQueue> OperationSender::PlanPayload(Submission& submission,
   // In a log, an overdue payload would delay all later records.
   const std::optional<PackQueue> queue =
       IsOverdue(operation) ? PackQueue::kBackground
-                           : SelectPackQueue(controller_.tuning(), operation, payload.size(), path);
+                           : SelectPackQueue(controller_.tuning(), operation,
+                                             {payload.size(), submission.is_background}, path);
   submission.request.message.set_bypasses_leader(
       queue == PackQueue::kForeground && !path.is_local &&
       (path.state == LinkState::kCongested || path.exceeds_inline_limit));

@@ -26,6 +26,7 @@ struct Submission {
   std::vector<Hold*> holds;
   std::optional<PackedPayload> packed;
   std::optional<PackWriter::PayloadKey> payload_key;  // Set once it may be in a shared pack.
+  bool is_background = false;                         // See Put::is_background.
   int try_count = 0;
   std::string leader_store_error;
   Status content_error;  // Why the store cannot hold the content.

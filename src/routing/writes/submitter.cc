@@ -82,6 +82,7 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
       std::move(transaction.operation);
   request.caller = transaction.caller;
   call.submission.trace = transaction.trace;
+  call.submission.is_background = transaction.is_background;
   AddIdentity(call, may_replace_id);
   if (const Status status = co_await AttachUploads(call.submission, call.uploads, deadline);
       !status.ok()) {
