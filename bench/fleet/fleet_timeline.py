@@ -48,6 +48,11 @@ class Measurements:
                 return round(HISTOGRAM_BASE**bucket, 1)
         return None
 
+    def get_mean_ms(self, name: str) -> float | None:
+        histogram = self.histograms.get(name, Counter())
+        sum_ms = sum(HISTOGRAM_BASE**bucket * count for bucket, count in histogram.items())
+        return round(sum_ms / histogram.total(), 1) if histogram else None
+
     def encode_json(self) -> JsonObject:
         histograms = {name: sorted(counts.items()) for name, counts in self.histograms.items()}
         return {"counts": +self.counts, "peaks": +self.peaks, "histograms": histograms}

@@ -1,6 +1,7 @@
 """The CPU time, memory and network traffic of a host and of its processes."""
 
 import os
+import time
 from pathlib import Path
 
 from fleet_timeline import Sample
@@ -23,9 +24,23 @@ def sample_host() -> Sample:
     return Sample(0, totals, {})
 
 
+def read_busiest_thread(pid: int) -> tuple[int, int]:
+    """Returns the microseconds for which it has run, and for which it has waited for a core."""
+    rows = [path.read_text().split() for path in Path(f"/proc/{pid}/task").glob("*/schedstat")]
+    return max(((int(row[0]) // 1000, int(row[1]) // 1000) for row in rows), default=(0, 0))
+
+
 def sample_process(kind: str, pid: int) -> Sample:
     """Raises OSError if the process has ended."""
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     cpu_us = (int(fields[11]) + int(fields[12])) * MICROSECONDS_PER_TICK
     resident_bytes = int(fields[21]) * PAGE_BYTES
-    return Sample(pid, {f"{kind}.cpu_us": cpu_us}, {f"{kind}.resident_bytes": resident_bytes})
+    run_us, wait_us = read_busiest_thread(pid)
+    uptime_us = int(time.clock_gettime(time.CLOCK_BOOTTIME) * 10**6)
+    totals = {
+        f"{kind}.cpu_us": cpu_us,
+        f"{kind}.elapsed_us": uptime_us - int(fields[19]) * MICROSECONDS_PER_TICK,
+        f"{kind}.thread_run_us": run_us,
+        f"{kind}.thread_wait_us": wait_us,
+    }
+    return Sample(pid, totals, {f"{kind}.resident_bytes": resident_bytes})

@@ -74,9 +74,9 @@ def format_cell(value: object) -> str:
     return "-" if value is None else str(value)
 
 
-def format_stages(stages: JsonObject) -> list[str]:
-    rows = [("stage", list(figures)) for figures in list(stages.values())[:1]]
-    rows += [(name, list(figures.values())) for name, figures in stages.items()]
+def format_rows(title: str, figures_by_name: JsonObject) -> list[str]:
+    rows = [(title, list(figures)) for figures in list(figures_by_name.values())[:1]]
+    rows += [(name, list(figures.values())) for name, figures in figures_by_name.items()]
     return [f"{name:40}" + "".join(f"{format_cell(c):>12}" for c in cells) for name, cells in rows]
 
 
@@ -88,7 +88,10 @@ def format_table(report: JsonObject) -> str:
         for name in ("name", *TABLE_ROWS.split())
         if any(name in column for column in columns)
     ]
-    lines += format_stages(report["healthy"]["stages"])
+    lines += format_rows("stage", report["healthy"]["stages"])
+    machines = report["healthy"]["machines"]
+    lines += format_rows("by machine", machines["rows"])
+    lines += [f"{name}: {machines[name]}" for name in ("means_ms", "slowest_publishes")]
     lines += format_backlog(report["backlog"])
     lines.append(f"backlog_trend: {report['backlog_trend']}")
     lines += [f"{name}: {report['healthy'].get(name)}" for name in ("node_hosts", "store_hosts")]

@@ -3,6 +3,7 @@
 import statistics
 
 from fleet_timeline import STAGE_PREFIX, Measurements, sum_measurements
+from machine_figures import compute_machine_figures
 from processes import JsonObject
 
 QUANTILES = {"p50": 0.5, "p99": 0.99, "p999": 0.999, "max": 1.0}
@@ -141,6 +142,7 @@ def compute_figures(
     figures["publish_window_p99_ms"] = p99s_ms
     figures["publish_worst_window_p99_ms"] = max(filter(None, p99s_ms), default=None)
     figures["stages"] = compute_stages(total, len(period))
+    figures["machines"] = compute_machine_figures(summaries, total, period)
     figures["peak_node_resident_mib"] = total.peaks["node.resident_bytes"] >> 20
     for role in {summary["role"] for summary in summaries}:
         hosts = [summary for summary in summaries if summary["role"] == role]

@@ -42,6 +42,10 @@ def test_events_of_the_store_and_the_load(tmp_path):
         assert healthy[name] > 0
     assert 40 < healthy["stages"]["publish.total"]["per_second"] < 100
     assert healthy["stages"]["log.commit_wait"]["p50_ms"] > 10
+    rows = healthy["machines"]["rows"]
+    assert rows["publish_p50_ms"]["best"] <= healthy["publish_p50_ms"]
+    assert rows["publish_p50_ms"]["last"] >= healthy["publish_p50_ms"]
+    assert 0 < rows["thread_sleeping_share"]["last"] <= 1
     assert "emulator.request_limit" not in healthy["counters"]
     assert 140 < events["burst"]["during"]["offered_parts_per_second"] < 220
     assert len(events["slow-store"]["affected_nodes"]) == 2

@@ -50,6 +50,29 @@ TEST_F(PayloadPathTest, MergeStaysInlineOnSpareLinks) {
   EXPECT_EQ(GetCounter("data.packs_written"), 0);
 }
 
+TEST_F(PayloadPathTest, BackgroundPutUsesAPackOnSpareLinks) {
+  StartNodes(LinkState::kSpare);
+  for (const char* table : {"remote", "local"}) {
+    Put put = CreatePut(*origin_, table, "temporary", content_);
+    put.is_background = true;
+    ASSERT_THAT(Commit(*origin_, {{put}}), IsCommitted());
+    EXPECT_EQ(leader_->Run(leader_->Fetch({table, "temporary"}))->at("data.bin"), content_);
+  }
+  EXPECT_EQ(GetCounter("node.background_payloads"), 2);
+}
+
+TEST_F(PayloadPathTest, RetryMayOmitTheBackgroundMark) {
+  StartNodes(LinkState::kSpare);
+  Put put = CreatePut(*origin_, "remote", "merged", content_);
+  put.is_background = true;
+  const Outcome first = Commit(*origin_, {{put}});
+  ASSERT_THAT(first, IsCommitted());
+  const Outcome retry =
+      Commit(*origin_, {{CreatePut(*origin_, "remote", "merged", content_)}, first.operation_id});
+  ASSERT_THAT(retry, IsCommitted());
+  EXPECT_EQ(retry.parts.at(0).version, first.parts.at(0).version);
+}
+
 TEST_F(PayloadPathTest, OnlyMergesAndLargePublishesUsePacksOnBusyLinks) {
   StartNodes(LinkState::kBusy);
   for (const char* table : {"remote", "local"}) {

@@ -227,3 +227,13 @@ def test_a_backup_follows_properties_ttls_and_deletions(start_cluster):
             HOUR_MS,
             None,
         ]
+
+
+def test_background_puts_commit_like_others(client, namespace):
+    files = {"data.bin": bytes(range(256)) * 400}
+    published = client.publish(namespace, "temporary", files, background=True)
+    expect_committed(published)
+    put = deed.Put(namespace, "merged", files, background=True)
+    expect_committed(client.commit([put, deed.Remove(namespace, "temporary")]))
+    assert client.read_file(client.resolve(namespace, "merged"), "data.bin") == files["data.bin"]
+    assert isinstance(client.publish(namespace, "merged", files, background=True), deed.Refused)
