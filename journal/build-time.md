@@ -47,4 +47,11 @@ while ctest read them.
 ## Result
 
 A full release build took 48 CPU-minutes, against 150 minutes of summed job time before the change on the same machine. CI is not halved: with an empty compiler cache, `./run test` alone took 15 minutes
-before its Spin models. Its last minutes run only `tests/faults`, which starts late and uses one worker.
+before its Spin models. Its last minutes ran only `tests/faults`, which now starts first.
+
+## Room for the upgrade tests
+
+Each earlier release costs a build, so CI tests only the upgrade from 0.6.0. It builds that release at the lowest priority after the sanitizers' builds, and runs its tests on two workers beside the engine tests.
+The Spin models ran after the Python tests, and delayed all later stages. They have no timing assertion, so they now follow the linters, beside the Python tests.
+
+More workers for the Python tests were rejected: the fault runs would then share their cores with more clusters, and one spurious failure costs more than the minutes gained. Each stage prints its start time, its duration and its CPU time.

@@ -34,11 +34,12 @@ DUCKDB_VERSION=$(<extensions/duckdb/duckdb_version)
 readonly DUCKDB_VERSION
 readonly DUCKDB_PACKAGES=(python=3.12 nodejs=22 {duckdb-cli,python-duckdb}"=$DUCKDB_VERSION")
 
-# Versions 0.2.0, 0.3.0, 0.4.0 and 0.5.0, for tests/upgrade and tests/reproductions.
+# Versions 0.2.0, 0.3.0, 0.4.0, 0.5.0 and 0.6.0, for tests/upgrade and tests/reproductions.
 readonly PREVIOUS_RELEASE_COMMIT=0e5c958
 readonly FORMAT_3_RELEASE_COMMIT=6958471
 readonly LAST_RELEASE_COMMIT=e178afc
 readonly FORMAT_4_RELEASE_COMMIT=5868c0e5
+readonly FORMAT_5_RELEASE_COMMIT=455bc042
 
 # The largest translation units need about this much under the sanitizers.
 readonly MEMORY_MIB_PER_JOB=2048

@@ -9,6 +9,16 @@ pytest.register_assert_rewrite("harness")
 
 from harness import Cluster  # noqa: E402
 
+running_test_ids = set()
+
+
+def pytest_runtest_logstart(nodeid):
+    running_test_ids.add(nodeid)
+
+
+def pytest_runtest_logfinish(nodeid):
+    running_test_ids.discard(nodeid)
+
 
 def pytest_collection_modifyitems(items):
     """Starts the longest files first, so that no worker runs them alone at the end."""
@@ -19,6 +29,8 @@ def pytest_collection_modifyitems(items):
 def pytest_terminal_summary(terminalreporter):
     """Ends the output with the last lines of each error, so that a truncated log has them."""
     yield
+    for test_id in sorted(running_test_ids):
+        terminalreporter.write_line(f"INTERRUPTED {test_id}")
     for report in terminalreporter.getreports("failed") + terminalreporter.getreports("error"):
         error_lines = [line for line in report.longreprtext.splitlines() if line.startswith("E ")]
         for line in error_lines[-5:]:

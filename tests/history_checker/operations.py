@@ -114,6 +114,7 @@ class Operation(Transaction):
             self.id, {mutation["type"] for mutation in mutations}
         )
         self.record["home"] = home
+        self.record["if_versions"] = [mutation.get("if_version") for mutation in mutations]
         self.possible_principals = set()
 
     async def send_try(self, node, timeout_s):

@@ -40,8 +40,31 @@ def find_stale_body(kind, target, reply):
     return first_resolves[path][1] if replacement_times[path] < min_time else None
 
 
-def plant_fault(kind, method, target, reply):
-    """Returns True if it has changed `reply`."""
+def find_certainly_bound_part(target, reply, operations):
+    """Returns a listed part that every valid answer has, or None.
+
+    It was committed before the call, and no client has tried to remove it yet. Each removal of a
+    contended name states its version.
+    """
+    parts = {
+        part
+        for operation in operations.values()
+        if operation["end"] < reply.start
+        for part in operation["added"]
+    }
+    stated_versions = {
+        version for operation in operations.values() for version in operation.get("if_versions", [])
+    }
+    for entry in reply.json["parts"]:
+        name, version = entry["name"], entry["version"]
+        is_committed = (target.split("/")[3], name, version) in parts
+        if name.startswith("c/") and is_committed and version not in stated_versions:
+            return entry
+    return None
+
+
+def plant_fault(kind, method, target, reply, operations):
+    """Returns True if it has changed `reply`. `operations` has the records of the recorder."""
     if reply.status != 200 or ("min_revision" in target and kind != "stale_min_revision"):
         return False
     if kind == "wrong_byte" and method == "GET" and "/files/" in target:
@@ -56,11 +79,13 @@ def plant_fault(kind, method, target, reply):
     if (
         kind == "lost_part"
         and is_listing
-        and "prefix" not in target
+        and not re.search("prefix|revision|page_token", target)
         and "hot" in target
         and len(body["parts"]) > 20
     ):
-        body["parts"].remove(min(body["parts"], key=lambda part: part["commit_time_ms"]))
+        if (entry := find_certainly_bound_part(target, reply, operations)) is None:
+            return False
+        body["parts"].remove(entry)
     elif (
         kind == "view_lacks_part"
         and is_listing

@@ -131,7 +131,9 @@ class Recorder:
     def observe_reply(self, method, target, reply):
         self.counts[f"status {reply.status}"] += 1
         if self.is_plant_pending and time.time() > self.start_time + 1:
-            self.is_plant_pending = not plant_fault(self.options.plant, method, target, reply)
+            self.is_plant_pending = not plant_fault(
+                self.options.plant, method, target, reply, self.operations
+            )
             if not self.is_plant_pending:
                 self.end_time = min(self.end_time, time.time() + 1)
         if reply.status in (400, 409, 410, 413, 422) or reply.status >= 500:
