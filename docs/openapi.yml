@@ -1,5 +1,5 @@
 openapi: 3.0.3
-info: {title: deedstore, version: 0.6.0, description: 'The HTTP API of a node. http-api.md explains the fields,
+info: {title: deedstore, version: 0.7.0, description: 'The HTTP API of a node. http-api.md explains the fields,
     the retries and the limits.'}
 servers:
 - {url: 'http://127.0.0.1:9100'}

@@ -1,4 +1,4 @@
-# After "./run package":  docker build --file ops/Dockerfile --tag deedstore:0.6.0 build/packages
+# After "./run package":  docker build --file ops/Dockerfile --tag deedstore:0.7.0 build/packages
 FROM debian:12-slim
 RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates \
     && rm -rf /var/lib/apt/lists/*

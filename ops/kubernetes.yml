@@ -75,7 +75,7 @@ spec:
             matchLabels: {app: deedstore}
       containers:
         - name: node
-          image: deedstore:0.6.0
+          image: deedstore:0.7.0
           args:
             - node
             - --config=/etc/deedstore/config/deed.toml

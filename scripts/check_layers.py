@@ -1,4 +1,5 @@
-"""Checks that layers depend one way, and that protocol code uses only injected interfaces."""
+"""Checks that layers depend one way, that protocol code uses only injected interfaces, and that
+only the feature table compares format versions."""
 
 import re
 import sys
@@ -36,6 +37,15 @@ FORBIDDEN_PROTOCOL_INCLUDE = re.compile(
     r"boost/(asio|beast).*|runtime/event_loop\.h|store/(s3_.*|store_config\.h)|net/(?!url\.h).*"
 )
 DIRECT_WRITE = re.compile(r"\bPutRequest\b|store\w*(\(\))?(\.|->)Put\(")
+FEATURE_TABLE = "src/format/features.h"
+FORMAT_VERSION = r"\b(?:kFormatVersion|(?:\w+_)?(?:format|process|pool|own)_version_?)\b(?:\(\))?"
+# The spaces, which clang-format writes, distinguish an operator from a template's brackets.
+COMPARISON = r"\s(?:[=!]=|[<>]=?|<=>)\s+"
+MEMBER_ACCESS = r"(?:\w+(?:\(\))?(?:\.|->))*"
+VERSION_COMPARISON = re.compile(
+    rf"{FORMAT_VERSION}(?: [-+] \d+)?{COMPARISON}|{COMPARISON}{MEMBER_ACCESS}{FORMAT_VERSION}"
+    rf"|\b(?:switch |cmp_\w+)\({MEMBER_ACCESS}{FORMAT_VERSION}"
+)
 INCLUDE = re.compile(r'\s*#\s*include\s*[<"]([^>"]+)[>"]')
 NAMESPACE = re.compile(r"^namespace ([\w:]+) \{", re.MULTILINE)
 TYPE_DEFINITION = re.compile(r"^(?:struct|class|enum class) (\w+) (?:final )?[:{]", re.MULTILINE)
@@ -81,9 +91,20 @@ def check_protocol_line(code: str, layer: str) -> Iterator[str]:
         yield "writes to the store directly; only src/attempt proves the authorship of a write"
 
 
+def strip_comments_and_literals(text: str) -> str:
+    return COMMENT_OR_LITERAL.sub(lambda match: "\n" * match[0].count("\n"), text)
+
+
+def check_version_comparisons(text: str, path: str) -> Iterator[str]:
+    code = strip_comments_and_literals(text)
+    for match in VERSION_COMPARISON.finditer(code) if path != FEATURE_TABLE else ():
+        line_number = code.count("\n", 0, match.start()) + 1
+        yield f"{path}:{line_number}: compares format versions; use {FEATURE_TABLE}"
+
+
 def check_source(text: str, layer: str, layers: list[str]) -> Iterator[tuple[int, str]]:
     """Yields the line number and the description of each violation."""
-    code = COMMENT_OR_LITERAL.sub(lambda match: "\n" * match[0].count("\n"), text)
+    code = strip_comments_and_literals(text)
     lines = zip(text.split("\n"), code.split("\n"), strict=True)
     for line_number, (line, code_line) in enumerate(lines, start=1):
         if include := INCLUDE.match(line):
@@ -117,6 +138,7 @@ def check_repository(root: Path) -> list[str]:
             text = path.read_text(encoding="utf-8")
             if path.suffix == ".h":
                 errors += check_type_names(text, relative_path, paths_by_type)
+            errors += check_version_comparisons(text, relative_path)
             for line_number, error in check_source(text, layer, layers):
                 errors.append(f"{relative_path}:{line_number}: {error}")
     return errors

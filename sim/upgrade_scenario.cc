@@ -87,7 +87,7 @@ class UpgradeScenario {
     config.options.mode = mode;
     // A new collector would seal the logs and rewrite `gc/state` even if the upgrade did not.
     config.options.collector.is_enabled =
-        config.format_version < kFormatVersion || random_.DrawBool(0.5);
+        IsEarlierFormat(config.format_version, kFormatVersion) || random_.DrawBool(0.5);
     return cluster_.AddNode(std::move(config));
   }
 

@@ -28,7 +28,7 @@ bool IsDescendant(const pb::Register& stored, const AttemptId& attempt_id,
 }  // namespace
 
 void PoolGuard::SetPool(std::string pool_id, uint32_t pool_version) {
-  DEED_CHECK(pool_version <= process_version_);
+  DEED_CHECK(!IsLaterFormat(pool_version, process_version_));
   DEED_CHECK(pool_id_.empty() || pool_id_ == pool_id);
   pool_id_ = std::move(pool_id);
   pool_version_ = pool_version;

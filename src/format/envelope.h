@@ -16,13 +16,11 @@
 
 #include "base/bytes.h"
 #include "deed/status.h"
+#include "format/features.h"
 #include "format/ids.h"
 
 namespace deed {
 
-// The version of the stored objects, the peer messages and the rules of the protocol. A release
-// increments it if a process of the previous release must not run beside it (S105).
-inline constexpr uint16_t kFormatVersion = 5;
 inline constexpr size_t kTrailerBytes = 36;
 
 // Stored values: never renumber them.

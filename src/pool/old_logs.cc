@@ -43,7 +43,7 @@ class OldLogSealer {
     DEED_CO_ASSIGN_OR_RETURN(
         const pb::Pool stored,
         co_await ReadMessage<pb::Pool>(pool_, kPoolKey, ObjectKind::kPool, GetDeadline()));
-    if (stored.format_version() >= settings_.format_version()) {
+    if (!IsEarlierFormat(stored.format_version(), settings_.format_version())) {
       co_return MarkerMap();
     }
     const std::vector<LogId> logs(log_set.begin(), log_set.end());

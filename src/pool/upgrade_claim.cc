@@ -22,7 +22,7 @@ Task<Result<bool>> HasUpgradeStarted(PoolAccess& pool, TimePoint deadline) {
     co_return false;
   }
   DEED_CO_RETURN_IF_ERROR(state.status());
-  co_return state->format_version == pool.guard->process_version();
+  co_return !IsEarlierFormat(state->format_version, pool.guard->process_version());
 }
 
 Task<Result<bool>> UpgradeClaim::TryAcquire() {
@@ -37,7 +37,7 @@ Task<Result<bool>> UpgradeClaim::TryAcquire() {
     seen_revision_ = state->contents.revision();
     change_time_ = now;
   }
-  if (state->format_version == pool_.guard->process_version() &&
+  if (!IsEarlierFormat(state->format_version, pool_.guard->process_version()) &&
       now < change_time_ + kClaimTimeout) {
     co_await Sleep(pool_.runtime, kPollInterval);
     co_return false;

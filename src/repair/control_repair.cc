@@ -165,7 +165,7 @@ Task<Result<std::optional<pb::Pool>>> FindSettingsCopy(PoolAccess& pool, Duratio
       settings = registration->pool();
     }
     // The copy of a log from before the upgrade would make the next node repeat the upgrade.
-    if (settings && settings->format_version() >= pool.guard->process_version()) {
+    if (settings && !IsEarlierFormat(settings->format_version(), pool.guard->process_version())) {
       break;
     }
   }

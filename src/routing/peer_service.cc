@@ -6,6 +6,7 @@
 #include "attempt/store_controller.h"
 #include "catalog/queries.h"
 #include "format/envelope.h"
+#include "format/unknown_fields.h"
 #include "format/wire.h"
 #include "peer/request_statistics.h"
 #include "routing/writes/operation_validation.h"
@@ -98,6 +99,9 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
   const Result<PeerRequest> request = DecodePeerRequest(bytes);
   if (!request.ok()) {
     co_return MakeErrorReply(request.status());
+  }
+  if (const Status status = CheckRequestIsKnown(request->message); !status.ok()) {
+    co_return MakeErrorReply(status);
   }
   const std::string& name = request->message.namespace_name();
   if (name.empty() && (request->message.describe_node() ||

@@ -29,6 +29,7 @@ TRANSITION_ARCHIVE = ARCHIVES[0].with_name("transitions-0.4.0.tar.xz")
 # Every kind of docs/format.md except those of the probe and of a pending zonal cleanup.
 FIRST_KINDS = {1, 2, 3, 4, 5, 6, 7, 8, 10, 11}
 FORMAT_3_KINDS = FIRST_KINDS | {14, 50}
+FORMAT_5_KINDS = FORMAT_3_KINDS | {52}
 SAMPLE_PACK_CONTENTS = (b"repacked repacked", b"unloaded")
 
 
@@ -134,7 +135,8 @@ def test_gateway_refuses_a_short_receipt_retention_before_the_upgrade(start_clus
 def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, tmp_path):
     expected = extract_archive(archive_path, tmp_path)
     kinds = FORMAT_3_KINDS if archive_path in FORMAT_3_ARCHIVES else FIRST_KINDS
-    assert read_kinds(tmp_path / "objects") == kinds
+    is_format_5 = archive_path.name == "release-0.6.0.tar.xz"
+    assert read_kinds(tmp_path / "objects") == (FORMAT_5_KINDS if is_format_5 else kinds)
     cluster = start_cluster(1, *CLUSTER_ARGUMENTS)
     environment = upload_pool(cluster, tmp_path)
     check_reads_before_upgrade(expected, environment)

@@ -176,7 +176,8 @@ TEST_F(UpgradeTest, RequestsNameOnlyLogsAndTheRegistersOfThePool) {
   for (int index = 0; index < 50; ++index) {
     ASSERT_THAT(Publish(old_node, fmt::format("table{}", index), "part"), IsCommitted());
   }
-  const std::string log_prefix = fmt::format("logs/{}/", old_node.core().GetStatus().log_id);
+  const std::string log_prefix =
+      fmt::format("logs/{0}/|fences/{0}", old_node.core().GetStatus().log_id);
   cluster_.CrashNode(old_node);
   sim::SimNode& node = AddNode("new");
   node.store().SetInterceptor([&](const sim::StoreEvent& event) {
@@ -261,6 +262,75 @@ TEST_F(UpgradeTest, RegisteredCallerOfAnEarlierReleaseGetsATransientError) {
   ASSERT_TRUE(bytes.ok() && reply.ParseFromString(std::string(*bytes)));
   EXPECT_EQ(reply.code(), pb::Reply::FAILED);
   EXPECT_EQ(static_cast<StatusCode>(reply.error_code()), StatusCode::kUnavailable);
+}
+
+// S131 holds since format 5, so it must not depend on the pool having the current format.
+TEST_F(UpgradeTest, UpgradeCreatesTheFenceObjectOfALogWhoseWriterReadsIt) {
+  sim::SimNode& old_node = StartOldNode("old");
+  ASSERT_THAT(Publish(old_node, "table", "part"), IsCommitted());
+  const LogId log = old_node.core().components().own_log.GetSession()->log();
+  cluster_.CrashNode(old_node);
+  sim::SimNode& node = cluster_.StartNode("new");
+  EXPECT_EQ(node.Run(ReadMetadata(node.pool(), GetFenceKey(log), kNoDeadline)).status().message(),
+            "");
+}
+
+class UnknownFieldTest : public UpgradeTest {
+ protected:
+  static void AddUnknownField(google::protobuf::Message& message) {
+    message.GetReflection()->MutableUnknownFields(&message)->AddVarint(9999, 1);
+  }
+
+  PeerRequest CreateRemoval() {
+    PeerRequest request;
+    request.message.set_namespace_name("table");
+    pb::Operation& operation = *request.message.mutable_execute();
+    const OperationId id = OperationId::Create(cluster_.runtime().GetWallTimeMs(), {});
+    operation.set_operation_id(std::string(ViewBytes(id.bytes)));
+    pb::Mutation& mutation = *operation.add_mutations();
+    mutation.set_type(pb::Mutation::REMOVE);
+    mutation.set_source_namespace("table");
+    mutation.set_source_name("part");
+    return request;
+  }
+
+  pb::Reply Send(PeerRequest request) {
+    const TimePoint deadline = caller_.runtime().GetTime() + 10s;
+    const Result<pb::Reply> reply =
+        caller_.Run(caller_.core().components().peers.Call("leader", request, deadline));
+    return reply.ok() ? *reply : MakeErrorReply(reply.status());
+  }
+
+  sim::SimNode& leader_ = cluster_.StartNode("leader");
+  sim::SimNode& caller_ = cluster_.StartNode("caller");
+};
+
+TEST_F(UnknownFieldTest, UnknownRequestKindOrShardStepIsRejected) {
+  ASSERT_THAT(Publish(leader_, "table", "part"), IsCommitted());
+  for (const std::string name : {"", "table"}) {
+    PeerRequest request;
+    request.message.set_namespace_name(name);
+    EXPECT_EQ(Send(request).code(), pb::Reply::OK);
+    AddUnknownField(request.message);
+    EXPECT_THAT(Send(request).error_message(), HasSubstr("field 9999 of deed.pb.Request"));
+  }
+  PeerRequest request;
+  request.message.set_namespace_name("table");
+  AddUnknownField(*request.message.mutable_shard());
+  EXPECT_THAT(Send(request).error_message(), HasSubstr("field 9999 of deed.pb.ShardRequest"));
+}
+
+TEST_F(UnknownFieldTest, MutationWithAnUnknownFieldIsRejectedAndAnUnknownHintIsIgnored) {
+  ASSERT_THAT(Publish(leader_, "table", "part"), IsCommitted());
+  PeerRequest request = CreateRemoval();
+  AddUnknownField(*request.message.mutable_execute()->mutable_mutations(0));
+  EXPECT_THAT(Send(request).error_message(), HasSubstr("field 9999 of deed.pb.Mutation"));
+  EXPECT_THAT(ListNames(caller_, "table"), ElementsAre("part"));
+
+  request = CreateRemoval();
+  AddUnknownField(request.message);
+  EXPECT_EQ(Send(request).code(), pb::Reply::OK);
+  EXPECT_THAT(ListNames(caller_, "table"), IsEmpty());
 }
 
 }  // namespace

@@ -5,7 +5,7 @@ from check_layers import check_repository
 
 
 def check_file(root, path, text):
-    layers = "src/base src/net src/attempt src/log src/server emulator"
+    layers = "src/base src/net src/format src/attempt src/log src/server emulator"
     (root / "CMakeLists.txt").write_text(f"foreach(directory\n  {layers})\n")
     (root / path).parent.mkdir(parents=True)
     (root / path).write_text(text)
@@ -29,6 +29,11 @@ def check_file(root, path, text):
         ("src/log/a.cc", "if (quote == '\"' && rand() > 1'000) {", "randomness"),
         ("src/log/a.cc", "EventLoop& loop;", "real I/O"),
         ("src/log/a.cc", "co_await store_.Put({}, deadline);", "only src/attempt"),
+        ("src/server/a.cc", "if (trailer.format_version < 5) {", "compares format versions"),
+        ("src/log/a.cc", "return 5 <= stored->format_version();", "compares format versions"),
+        ("src/log/a.cc", "return version ==\n kFormatVersion;", "compares format versions"),
+        ("src/log/a.cc", "return pool_version_ != 0;", "compares format versions"),
+        ("src/log/a.cc", "switch (guard.process_version()) {", "compares format versions"),
     ],
 )
 def test_reports_violation(tmp_path, path, line, expected_text):
@@ -47,6 +52,9 @@ def test_reports_violation(tmp_path, path, line, expected_text):
         ("src/log/a.cc", "runtime.FillRandom(record.random());"),
         ("src/attempt/a.cc", "co_await store_.Put({}, deadline);"),
         ("src/server/a.cc", "std::thread worker;"),
+        ("src/log/a.cc", "if (HasFeature(head->format_version, Feature::kFenceObject)) {"),
+        ("src/log/a.cc", "if (part.version() == if_version) {"),
+        ("src/format/features.h", "return version <= kFormatVersion;"),
     ],
 )
 def test_accepts_allowed_code(tmp_path, path, line):

@@ -1,4 +1,4 @@
-"""Releases 0.2.0, 0.4.0 and 0.5.0, which "./run test-upgrade" extracts and builds."""
+"""Releases 0.2.0, 0.4.0, 0.5.0 and 0.6.0, which "./run test-upgrade" extracts and builds."""
 
 import contextlib
 import json
@@ -15,7 +15,9 @@ def find_deed(directory_name, variable_name):
     return Path(os.environ.get(variable_name, default_directory)) / "deed"
 
 
-@pytest.fixture(scope="session", params=["previous-release", "last-release", "release-0.5"])
+@pytest.fixture(
+    scope="session", params=["previous-release", "last-release", "release-0.5", "release-0.6"]
+)
 def previous_source_directory(request):
     return REPOSITORY_ROOT / "build" / request.param
 
@@ -26,13 +28,21 @@ def last_deed():
     return find_deed("last-release", "DEED_LAST_BIN_DIR")
 
 
-@pytest.fixture(scope="session", params=["0.2.0", "0.4.0", "0.5.0"])
-def previous_deed(request, last_deed):
+@pytest.fixture(scope="session")
+def format_5_deed():
+    """The program of 0.6.0."""
+    return find_deed("release-0.6", "DEED_FORMAT_5_BIN_DIR")
+
+
+@pytest.fixture(scope="session", params=["0.2.0", "0.4.0", "0.5.0", "0.6.0"])
+def previous_deed(request, last_deed, format_5_deed):
     """The upgrade from format 2, which 0.2.0 writes, has further steps."""
     if request.param == "0.4.0":
         return last_deed
     if request.param == "0.5.0":
         return find_deed("release-0.5", "DEED_FORMAT_4_BIN_DIR")
+    if request.param == "0.6.0":
+        return format_5_deed
     return find_deed("previous-release", "DEED_PREVIOUS_BIN_DIR")
 
 

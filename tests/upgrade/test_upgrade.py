@@ -131,7 +131,7 @@ def test_resumed_process_commits_and_deletes_nothing(
 
 
 @pytest.mark.xfail(
-    strict=True, raises=RuntimeError, reason="0.4 and earlier try to open a log without end"
+    strict=True, raises=RuntimeError, reason="0.6 and earlier try to open a log without end"
 )
 def test_resumed_process_exits(start_node, previous_deed, tmp_path):
     old_node = start_node(previous_deed, "old")
@@ -188,7 +188,7 @@ def test_commands_without_a_log_change_nothing(start_node, previous_deed, enviro
     for command in [("gc", "pause"), ("fsck", "--rebuild-index"), ("repair",)]:
         result = run_deed(*command, env=environment, exit_code=None)
         assert result.returncode != 0
-        assert b"format version below 5" in result.stderr
+        assert b"format version below 6" in result.stderr
     assert read_objects() == objects
 
 
