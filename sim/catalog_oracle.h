@@ -2,12 +2,14 @@
 // shares no code with src/catalog's state machine.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "deed/transaction.h"
@@ -28,6 +30,16 @@ class CatalogOracle {
  public:
   explicit CatalogOracle(Reporter& reporter) : reporter_(reporter) {}
 
+  // The namespaces with these prefixes have operations that this oracle has no model of.
+  void OmitNamespaces(std::vector<std::string> prefixes) {
+    omitted_prefixes_ = std::move(prefixes);
+  }
+  bool IsOmitted(const std::string& name) const {
+    return std::ranges::any_of(omitted_prefixes_,
+                               [&](const std::string& prefix) { return name.starts_with(prefix); });
+  }
+
+  // Requires that the namespace of `change` is not omitted.
   void ApplyChange(const pb::Change& change, const pb::Slot& slot);
 
   // Returns true if a receipt run or the manifest of a bound name has a span in `object`.
@@ -74,6 +86,7 @@ class CatalogOracle {
   void CheckViews(const pb::Change& change);
 
   Reporter& reporter_;
+  std::vector<std::string> omitted_prefixes_;
   TransactionOracle transactions_{reporter_};
   ModelMap namespaces_;
   ModelMap shards_;

@@ -145,6 +145,9 @@ Task<> CheckedViews::OpenAllViews(std::chrono::milliseconds timeout) {
   node_.runtime().Count<"sim.pool_views">();
   PoolViewOracle::Revisions revisions;
   for (const View& view : *views) {
+    if (context_.catalog.IsOmitted(view.namespace_name)) {
+      continue;
+    }
     context_.reporter.Trace("{} has view {} of {} among those of all namespaces", node_.address(),
                             view.id, view.namespace_name);
     const pb::RevisionToken& revision = revisions[view.namespace_name] =

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -80,9 +81,15 @@ struct ViewModel {
 
 // The state that the parts of one simulation share.
 struct Context {
-  Context(uint64_t seed, bool is_tracing)
+  Context(uint64_t seed, bool is_tracing, const std::function<void(Settings&)>& adapt_settings = {})
       : random(CreateRandomSource(seed)),
-        settings(DrawSettings(random)),
+        settings([&] {
+          Settings drawn = DrawSettings(random);
+          if (adapt_settings) {
+            adapt_settings(drawn);
+          }
+          return drawn;
+        }()),
         cluster({.latency = settings.store_latency, .seed = seed}),
         reporter(cluster.scheduler(), is_tracing) {}
 

@@ -12,7 +12,7 @@
 namespace deed::sim {
 namespace {
 
-constexpr const char* kEngineTable = "t";
+constexpr const char* kEngineTable = "w.engine.t";
 constexpr size_t kEngineNodeCount = 3;
 constexpr int kEngineRoundCount = 6;
 
@@ -40,10 +40,12 @@ class EngineScenario {
     for (size_t index = 0; index < kEngineNodeCount; ++index) {
       nodes_.push_back(&cluster_.StartNode(fmt::format("n{}", index)));
     }
-    store_reader_ = &cluster_.StartNode("reader", NodeMode::kReadOnly);
-    cluster_.runtime().Run(ChangeProperties(/*is_deletion=*/false));
+    workload_ = CreateEngineWorkload({cluster_, reporter_, random_,
+                                      [this] { return random_.DrawElement(nodes_); },
+                                      cluster_.StartNode("reader", NodeMode::kReadOnly)});
+    workload_->CreateTables();
     TaskScope changes(cluster_.runtime());
-    changes.Spawn(ChangePropertiesRepeatedly());
+    std::ignore = SpawnFuture(changes, workload_->RunSerialCalls());
     for (int round = 0; round < kEngineRoundCount; ++round) {
       RunCalls(random_.DrawDuration(1s, 4s));
       InjectFault();
@@ -51,13 +53,13 @@ class EngineScenario {
         InjectClockFault();
       }
     }
-    is_stopping_ = true;
+    workload_->Stop();
     cluster_.scheduler().RunFor(20s);
     if (has_collector_) {
       CheckIdlePoolSettles(cluster_, reporter_);
       CheckIdlePoolIsErased(cluster_, reporter_);
     }
-    CheckFinalState();
+    workload_->CheckFinalState();
     return {.violations = reporter_.violations(), .counters = cluster_.GetCounters()};
   }
 
@@ -65,12 +67,7 @@ class EngineScenario {
   void RunCalls(Duration duration) {
     const TimePoint end_time = cluster_.scheduler().GetTime() + duration;
     while (cluster_.scheduler().GetTime() < end_time) {
-      if (SimNode& node = *random_.DrawElement(nodes_); random_.DrawBool(0.75)) {
-        node.tasks().Spawn(WriteParts(node));
-      } else {
-        SimNode& reader = random_.DrawBool(0.2) ? *store_reader_ : node;
-        reader.tasks().Spawn(ReadTable(reader));
-      }
+      workload_->StartCall(*random_.DrawElement(nodes_));
       cluster_.scheduler().RunFor(random_.DrawDuration(2ms, 100ms));
     }
   }
@@ -124,15 +121,40 @@ class EngineScenario {
     shift_clock(-error, 0s);
   }
 
-  Task<> ChangePropertiesRepeatedly() {
+  RandomSource random_;
+  const bool has_collector_ = random_.DrawBool(0.5);
+  const bool is_store_clock_wrong_ = random_.DrawBool(0.4);  // Otherwise the nodes' are.
+  std::unique_ptr<Workload> workload_;                       // It outlives its calls on the nodes.
+  Cluster cluster_;
+  Reporter reporter_;
+  std::vector<SimNode*> nodes_;  // An entry is null while its node restarts.
+};
+
+class EngineWorkload final : public Workload {
+ public:
+  using Workload::Workload;
+
+ private:
+  void CreateTables() override { cluster_.runtime().Run(ChangeProperties(/*is_deletion=*/false)); }
+
+  void StartCall(SimNode& node) override {
+    if (random_.DrawBool(0.75)) {
+      node.tasks().Spawn(WriteParts(node));
+    } else {
+      SimNode& reader = random_.DrawBool(0.2) ? *store_reader_ : node;
+      reader.tasks().Spawn(ReadTable(reader));
+    }
+  }
+
+  Task<bool> RunSerialCalls() override {
     while (!is_stopping_) {
       const bool is_deleted = !oracle_.states().back().properties;
       co_await Sleep(cluster_.runtime(), random_.DrawDuration(300ms, is_deleted ? 1s : 6s));
       co_await ChangeProperties(!is_deleted && !is_stopping_ && random_.DrawBool(0.15));
     }
+    co_return true;
   }
 
-  // Repeats the operation until it commits, also if its node crashes.
   Task<> ChangeProperties(bool is_deletion) {
     const auto& states = oracle_.states();
     const std::optional<std::string> version = states.empty() || !states.back().properties
@@ -140,26 +162,14 @@ class EngineScenario {
                                                    : std::optional(states.back().version);
     const NamespaceProperties properties{
         {{"schema", std::to_string(states.size())}}, random_.DrawOneOf({0U, 0U, 0U, 1U, 2U}), "/"};
-    Transaction transaction{.timeout = 5s};
-    transaction.mutations = {is_deletion ? Mutation(DeleteNamespace{kEngineTable, version})
-                                         : SetProperties{kEngineTable, properties, version}};
-    transaction.operation_id = store_reader_->core().CreateOperationId();
     oracle_.StartChange(is_deletion ? std::nullopt : std::optional(properties));
-    while (true) {
-      SimNode* node = random_.DrawElement(nodes_);
-      const Future<Result<Outcome>> outcome =
-          node == nullptr ? Future<Result<Outcome>>()
-                          : SpawnFuture(node->tasks(), node->core().Commit(transaction));
-      if (co_await outcome.Wait(cluster_.runtime().GetTime() + (node == nullptr ? 100ms : 6s)) &&
-          outcome.Get().ok() && outcome.Get()->kind != OutcomeKind::kUnresolved) {
-        const Outcome& result = *outcome.Get();
-        reporter_.Trace("change {}: {}", states.size() - 1, is_deletion ? "deleted" : "set");
-        reporter_.Check(result.kind == OutcomeKind::kCommitted,
-                        "S141: a change of the current properties was refused: {}", result.message);
-        oracle_.ConfirmChange(result.parts.empty() ? "" : result.parts.front().version);
-        co_return;
-      }
-    }
+    const Outcome outcome = co_await CommitUntilResolved(
+        {is_deletion ? Mutation(DeleteNamespace{kEngineTable, version})
+                     : SetProperties{kEngineTable, properties, version}});
+    reporter_.Trace("change {}: {}", states.size() - 1, is_deletion ? "deleted" : "set");
+    reporter_.Check(outcome.kind == OutcomeKind::kCommitted,
+                    "S141: a change of the current properties was refused: {}", outcome.message);
+    oracle_.ConfirmChange(outcome.parts.empty() ? "" : outcome.parts.front().version);
   }
 
   Put CreatePut() {
@@ -175,7 +185,7 @@ class EngineScenario {
       mutations.emplace_back(CreatePut());
     }
     if (random_.DrawBool(0.15)) {
-      mutations.emplace_back(Put{.namespace_name = random_.DrawOneOf({"a", "z"}),
+      mutations.emplace_back(Put{.namespace_name = random_.DrawOneOf({"w.engine.a", "w.engine.z"}),
                                  .name = std::to_string(++part_count_),
                                  .is_empty = true});
     }
@@ -203,7 +213,7 @@ class EngineScenario {
     }
     oracle_.StartWrite(mutations);
     const Result<Outcome> outcome = co_await node.core().Commit({mutations, {}, 10s});
-    if (!reporter_.Check(outcome.ok(), "a write has failed: {}", outcome.status().message())) {
+    if (!CheckStatus("a write", outcome.status())) {
       co_return;
     }
     oracle_.CheckWrite(start, mutations, required_index, *outcome);
@@ -233,7 +243,7 @@ class EngineScenario {
     } else if (random_.DrawBool(0.7)) {
       const Result<NamespacePage> page =
           co_await core.ListNamespaces({.prefix = kEngineTable}, deadline);
-      if (page.ok()) {
+      if (page.ok() && !(may_omit_namespaces_ && page->namespace_names.empty())) {
         oracle_.CheckNamespaceListing(start, !page->namespace_names.empty());
       }
     } else if (const Result<View> view = co_await core.OpenView({kEngineTable, 1s, 5s});
@@ -243,8 +253,8 @@ class EngineScenario {
   }
 
   // The first listing gives each shard a leader, which then removes its expired parts.
-  void CheckFinalState() {
-    SimNode& node = *nodes_.front();
+  void CheckFinalState() override {
+    SimNode& node = *DrawNode();
     for (const bool is_last : {false, true}) {
       const EngineOracle::Start start = oracle_.StartCall();
       const Result<PartPage> page = node.Run(
@@ -266,7 +276,8 @@ class EngineScenario {
   // The first copy has the shards of the table as its source, and the second one that copy.
   void CheckSnapshot(SimNode& node, const std::vector<PartInfo>& parts) {
     const bool is_deleted = !oracle_.states().back().properties;
-    for (const Snapshot& snapshot : {Snapshot{kEngineTable, "copy"}, Snapshot{"copy", "copy2"}}) {
+    for (const Snapshot& snapshot :
+         {Snapshot{kEngineTable, "w.engine.copy"}, Snapshot{"w.engine.copy", "w.engine.copy2"}}) {
       const Put put{
           .namespace_name = snapshot.to_namespace, .name = snapshot.to_namespace, .is_empty = true};
       const Result<Outcome> outcome = node.Run(node.core().Commit({{snapshot, put}, {}, 60s}));
@@ -289,21 +300,17 @@ class EngineScenario {
     }
   }
 
-  RandomSource random_;
   const size_t key_count_ = random_.DrawOneOf({2, 5, 20});
-  const bool has_collector_ = random_.DrawBool(0.5);
-  const bool is_store_clock_wrong_ = random_.DrawBool(0.4);  // Otherwise the nodes' are.
   size_t part_count_ = 0;
-  bool is_stopping_ = false;
   std::vector<BoundName> sources_;  // The parts that a merge may remove.
-  Cluster cluster_;
-  Reporter reporter_;
   EngineOracle oracle_{reporter_, cluster_.scheduler()};
-  std::vector<SimNode*> nodes_;  // An entry is null while its node restarts.
-  SimNode* store_reader_ = nullptr;
 };
 
 }  // namespace
+
+std::unique_ptr<Workload> CreateEngineWorkload(WorkloadEnvironment environment) {
+  return std::make_unique<EngineWorkload>(std::move(environment));
+}
 
 SeedResult RunEngineScenario(uint64_t seed, bool is_tracing) {
   return EngineScenario(seed, is_tracing).Run();

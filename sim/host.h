@@ -39,6 +39,9 @@ class Host {
   // Returns the log that the process writes, if any.
   std::optional<LogId> GetLog() const;
 
+  // Returns true if the node has started, and does not close.
+  bool IsServing() const { return has_started_ && !is_ending_ && !is_close_requested_; }
+
   // Returns true if the node has started and its clients have ended.
   bool IsIdle() const { return is_idle_ && !is_ending_ && !is_close_requested_; }
 

@@ -13,6 +13,7 @@
 
 #include "base/logging.h"
 #include "sim/backup/scenario.h"
+#include "sim/combined_simulation.h"
 #include "sim/damage/lost_end_scenario.h"
 #include "sim/damage/move_scenario.h"
 #include "sim/damage/scenario.h"
@@ -174,6 +175,7 @@ int RunProgram(int argc, char** argv) {
         flag, [&scenario, selected] { scenario = selected; },
         fmt::format("Run only the scenario of {}, for every seed", subject));
   };
+  add_scenario("--combined", RunCombinedSimulation, "several workloads on one cluster");
   add_scenario("--damage", RunDamageScenarios, "damaged objects");
   add_scenario("--damaged-moves", RunMoveDamageScenario,
                "damage during a split, a join or an exchange");

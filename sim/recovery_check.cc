@@ -188,7 +188,7 @@ class RecoveryCheck {
   }
 
   void EraseGarbage() {
-    if (context_.random.DrawBool(0.3)) {
+    if (context_.random.DrawBool(0.3) && !context_.settings.has_other_workloads) {
       reporter_.Trace("erasing");
       SimNode& node = *context_.random.DrawElement(writers_);
       do {

@@ -140,7 +140,8 @@ struct Settings {
   Duration duration{};  // Of the workload and the faults.
   LatencyModel store_latency;
   bool has_zonal_logs = false;
-  std::vector<NodeConfig> nodes;  // The first is a server that runs the collector.
+  bool has_other_workloads = false;  // Their references are unknown to CatalogOracle.
+  std::vector<NodeConfig> nodes;     // The first is a server that runs the collector.
   WorkloadSettings workload;
   FaultMix faults;
   std::set<Focus> focuses;  // Those that have changed these settings.

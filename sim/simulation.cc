@@ -37,14 +37,7 @@ void CheckHistory(Context& context) {
 
 }  // namespace
 
-SeedResult RunSimulation(uint64_t seed, bool is_tracing) {
-  if (IsIdentitySeed(seed)) {
-    return RunIdentityScenario(seed, is_tracing);
-  }
-  Context context(seed, is_tracing);
-  if (is_tracing) {
-    context.reporter.Trace("{}", DescribeSettings(context.settings));
-  }
+void ObserveStores(Context& context) {
   context.cluster.server().SetObserver([&](const AppliedChange& change) {
     context.attempt_oracle.Observe(change);
     context.zonal_oracle.ObserveStandard(change);
@@ -55,23 +48,40 @@ SeedResult RunSimulation(uint64_t seed, bool is_tracing) {
           context.zonal_oracle.ObserveZonal(index, change);
         });
   }
-  std::list<Host> hosts;
-  RunWithFaults(context, hosts);
-  CheckRecovery(context, hosts);
-  CheckGarbageIsCollected(context);
+}
+
+SeedResult FinishSimulation(Context& context) {
   CheckHistory(context);
   std::map<std::string, uint64_t> counters = context.cluster.GetCounters();
   for (const char* name : kDamageCounters) {
     context.reporter.Check(counters.at(name) == 0, "{} reports damage in an intact pool", name);
-  }
-  if (context.reporter.violations().empty() && context.random.DrawBool(0.05)) {
-    CheckUnsafeStoreIsRefused(context, hosts);
   }
   return {.violations = context.reporter.violations(),
           .digest = context.reporter.digest(),
           .virtual_seconds =
               std::chrono::duration<double>(context.cluster.scheduler().GetElapsedTime()).count(),
           .counters = std::move(counters)};
+}
+
+SeedResult RunSimulation(uint64_t seed, bool is_tracing) {
+  if (IsIdentitySeed(seed)) {
+    return RunIdentityScenario(seed, is_tracing);
+  }
+  Context context(seed, is_tracing);
+  if (is_tracing) {
+    context.reporter.Trace("{}", DescribeSettings(context.settings));
+  }
+  ObserveStores(context);
+  std::list<Host> hosts;
+  RunWithFaults(context, hosts);
+  CheckRecovery(context, hosts);
+  CheckGarbageIsCollected(context);
+  SeedResult result = FinishSimulation(context);
+  if (result.violations.empty() && context.random.DrawBool(0.05)) {
+    CheckUnsafeStoreIsRefused(context, hosts);
+    result.violations = context.reporter.violations();
+  }
+  return result;
 }
 
 }  // namespace deed::sim

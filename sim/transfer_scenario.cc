@@ -4,17 +4,17 @@
 #include <array>
 #include <utility>
 
-#include "fsck/fsck.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
 #include "sim/idle_check.h"
+#include "sim/pool_check.h"
 #include "sim/random_source.h"
 #include "sim/transfer_oracle.h"
 
 namespace deed::sim {
 namespace {
 
-constexpr std::array kTransferNamespaces = {"t0", "t1", "t2", "t3"};
+constexpr std::array kTransferNamespaces = {"w.t0", "w.t1", "w.t2", "w.t3"};
 constexpr size_t kTransferNodeCount = 3;
 constexpr int kTransferRoundCount = 5;
 constexpr std::chrono::milliseconds kTransferViewLease = 40s;
@@ -64,17 +64,21 @@ class TransferScenario {
     for (size_t index = 0; index < kTransferNodeCount; ++index) {
       nodes_.push_back(&cluster_.StartNode(fmt::format("n{}", index)));
     }
-    store_reader_ = &cluster_.StartNode("reader", NodeMode::kReadOnly);
-    CreateTables();
+    workload_ = CreateTransferWorkload({cluster_, reporter_, random_,
+                                        [this] { return random_.DrawElement(nodes_); },
+                                        cluster_.StartNode("reader", NodeMode::kReadOnly)});
+    workload_->CreateTables();
     TaskScope transfers(cluster_.runtime());
-    const Future<bool> has_stopped = SpawnFuture(transfers, TransferRepeatedly());
+    const Future<bool> has_stopped = SpawnFuture(transfers, workload_->RunSerialCalls());
     SimNode& checker = cluster_.StartNode("checker", NodeMode::kTransient);
-    const Future<bool> has_checked = SpawnFuture(checker.tasks(), CheckPoolRepeatedly(checker));
+    const Future<bool> has_checked = SpawnFuture(
+        checker.tasks(), CheckPoolRepeatedly(checker, reporter_, random_, is_stopping_));
     for (int round = 0; round < kTransferRoundCount; ++round) {
       RunCalls(random_.DrawDuration(1s, 4s));
       InjectFault();
     }
     is_stopping_ = true;
+    workload_->Stop();
     for (int count = 0;
          count < 6 && (count == 0 || !has_stopped.IsReady() || !has_checked.IsReady()); ++count) {
       cluster_.scheduler().RunFor(20s);
@@ -82,58 +86,18 @@ class TransferScenario {
     if (reporter_.Check(has_stopped.IsReady(), "S152: a transfer does not end")) {
       CheckIdlePoolSettles(cluster_, reporter_);
       CheckIdlePoolIsErased(cluster_, reporter_);
-      CheckFinalState(checker);
+      workload_->CheckFinalState();
+      CheckQuietPool(checker, reporter_, {.verify_data = true});
       CheckInterruptedExchange(checker);
     }
     return {.violations = reporter_.violations(), .counters = cluster_.GetCounters()};
   }
 
  private:
-  // One node creates them, so their first parts have equal names and equal versions.
-  void CreateTables() {
-    SimNode& node = *nodes_.front();
-    TransferOracle::Layout layout;
-    for (const std::string name : kTransferNamespaces) {
-      const Attributes attributes{{kTableAttribute, "of " + name}};
-      Transaction transaction{
-          {SetProperties{name, {attributes, 0, "/"}},
-           Put{.namespace_name = name,
-               .name = kIdentityPartName,
-               .upload = *node.Run(node.StageFiles(CreateRowFiles(kIdentityPartName, attributes))),
-               .attributes = attributes}}};
-      if (name == kTransferNamespaces.back()) {
-        transaction.mutations = {SetProperties{name, {{}, 0, "/"}}, DeleteNamespace{name}};
-      } else {
-        layout[name] = attributes.at(kTableAttribute);
-      }
-      const Result<Outcome> outcome = node.Run(node.core().Commit(std::move(transaction)));
-      DEED_CHECK(outcome.ok() && outcome->kind == OutcomeKind::kCommitted);
-    }
-    oracle_.StartTransfer(std::move(layout));
-  }
-
-  std::string DrawNamespace() {
-    return kTransferNamespaces.at(random_.DrawInteger(0, kTransferNamespaces.size() - 1));
-  }
-
   void RunCalls(Duration duration) {
     const TimePoint end_time = cluster_.scheduler().GetTime() + duration;
     while (cluster_.scheduler().GetTime() < end_time) {
-      SimNode& node = *random_.DrawElement(nodes_);
-      SimNode& reader = random_.DrawBool(0.2) ? *store_reader_ : node;
-      if (const uint64_t percent = random_.DrawInteger(0, 99); percent < 55) {
-        node.tasks().Spawn(InsertRow(node, DrawNamespace()));
-      } else if (percent < 75) {
-        node.tasks().Spawn(RemoveRow(node, DrawNamespace()));
-      } else if (percent < 77) {
-        node.tasks().Spawn(DropScratchParts(node, DrawNamespace()));
-      } else if (percent < 82) {
-        node.tasks().Spawn(ReadView(node, DrawNamespace()));
-      } else if (percent < 87) {
-        reader.tasks().Spawn(FollowFeed(reader, DrawNamespace()));
-      } else {
-        reader.tasks().Spawn(ReadNamespace(reader, DrawNamespace()));
-      }
+      workload_->StartCall(*random_.DrawElement(nodes_));
       cluster_.scheduler().RunFor(random_.DrawDuration(2ms, 120ms));
     }
   }
@@ -162,7 +126,88 @@ class TransferScenario {
     }
   }
 
-  Task<bool> TransferRepeatedly() {
+  // No node resolves the intents, and nothing changes, so the check has no reason to fail.
+  void CheckInterruptedExchange(SimNode& checker) {
+    SimNode& node = *nodes_.front();
+    const std::vector<std::string> names =
+        node.Run(node.core().ListNamespaces({}, kNoDeadline))->namespace_names;
+    std::ignore = SpawnFuture(
+        node.tasks(), node.core().Commit({{ExchangeNamespaces{names.front(), names.back()}}}));
+    // A leader that has logged its intent logs no resolution, so only the other shards apply
+    // theirs.
+    cluster_.scheduler().RunFor(std::chrono::milliseconds(random_.DrawInteger(50, 300)));
+    cluster_.server().SetFaults({{.methods = {StoreMethod::kPut},
+                                  .client = random_.DrawElement(nodes_)->address(),
+                                  .error_before_apply = 1}});
+    cluster_.scheduler().RunFor(500ms);
+    for (SimNode* each : std::exchange(nodes_, {})) {
+      cluster_.CrashNode(*each);
+    }
+    cluster_.scheduler().RunFor(10s);
+    const Status status = checker.Run(CheckPoolOnce(checker, reporter_, {}));
+    reporter_.Check(status.ok(), "S155: the check of a stopped pool has failed: {}",
+                    status.message());
+  }
+
+  RandomSource random_;
+  bool is_stopping_ = false;
+  std::unique_ptr<Workload> workload_;  // It outlives its calls on the nodes.
+  Cluster cluster_;
+  Reporter reporter_;
+  std::vector<SimNode*> nodes_;  // An entry is null while its node restarts.
+};
+
+class TransferWorkload final : public Workload {
+ public:
+  using Workload::Workload;
+
+ private:
+  // One node creates them, so their first parts have equal names and equal versions.
+  void CreateTables() override {
+    SimNode& node = *DrawNode();
+    TransferOracle::Layout layout;
+    for (const std::string name : kTransferNamespaces) {
+      const Attributes attributes{{kTableAttribute, "of " + name}};
+      Transaction transaction{
+          {SetProperties{name, {attributes, 0, "/"}},
+           Put{.namespace_name = name,
+               .name = kIdentityPartName,
+               .upload = *node.Run(node.StageFiles(CreateRowFiles(kIdentityPartName, attributes))),
+               .attributes = attributes}}};
+      if (name == kTransferNamespaces.back()) {
+        transaction.mutations = {SetProperties{name, {{}, 0, "/"}}, DeleteNamespace{name}};
+      } else {
+        layout[name] = attributes.at(kTableAttribute);
+      }
+      const Result<Outcome> outcome = node.Run(node.core().Commit(std::move(transaction)));
+      DEED_CHECK(outcome.ok() && outcome->kind == OutcomeKind::kCommitted);
+    }
+    oracle_.StartTransfer(std::move(layout));
+  }
+
+  std::string DrawNamespace() {
+    return kTransferNamespaces.at(random_.DrawInteger(0, kTransferNamespaces.size() - 1));
+  }
+
+  void StartCall(SimNode& node) override {
+    SimNode& reader = random_.DrawBool(0.2) ? *store_reader_ : node;
+    if (const uint64_t percent = random_.DrawInteger(0, 99); percent < 55) {
+      node.tasks().Spawn(InsertRow(node, DrawNamespace()));
+    } else if (percent < 75) {
+      node.tasks().Spawn(RemoveRow(node, DrawNamespace()));
+    } else if (percent < 77) {
+      node.tasks().Spawn(DropScratchParts(node, DrawNamespace()));
+    } else if (percent < 82) {
+      node.tasks().Spawn(ReadView(node, DrawNamespace()));
+    } else if (percent < 87) {
+      reader.tasks().Spawn(FollowFeed(reader, DrawNamespace()));
+    } else {
+      reader.tasks().Spawn(ReadNamespace(reader, DrawNamespace()));
+    }
+  }
+
+  // A second execution of a repeated operation would undo an exchange.
+  Task<bool> RunSerialCalls() override {
     while (!is_stopping_) {
       co_await Sleep(cluster_.runtime(), random_.DrawDuration(10ms, 3s));
       TransferOracle::Layout layout = oracle_.layout();
@@ -193,28 +238,12 @@ class TransferScenario {
     co_return true;
   }
 
-  // Repeats the operation, also if its node crashes. A second execution would undo an exchange.
-  Task<Outcome> CommitUntilResolved(std::vector<Mutation> mutations) {
-    const Transaction transaction{std::move(mutations), store_reader_->core().CreateOperationId(),
-                                  5s};
-    while (true) {
-      SimNode* node = random_.DrawElement(nodes_);
-      const Future<Result<Outcome>> outcome =
-          node == nullptr ? Future<Result<Outcome>>()
-                          : SpawnFuture(node->tasks(), node->core().Commit(transaction));
-      if (co_await outcome.Wait(cluster_.runtime().GetTime() + (node == nullptr ? 100ms : 6s)) &&
-          outcome.Get().ok() && outcome.Get()->kind != OutcomeKind::kUnresolved) {
-        co_return *outcome.Get();
-      }
-    }
-  }
-
   Task<> InsertRow(SimNode& node, std::string namespace_name) {
     const TransferOracle::Start start = oracle_.StartCall();
     const Put put{
         namespace_name, fmt::format("k{}/{}", random_.DrawInteger(1, 5), ++row_count_), {}};
     const Result<Outcome> outcome = co_await node.Publish(put, CreateRowFiles(put.name, {}), 10s);
-    if (reporter_.Check(outcome.ok(), "an insert has failed: {}", outcome.status().message())) {
+    if (CheckStatus("an insert", outcome.status())) {
       reporter_.Trace("insert {}/{} {}", namespace_name, put.name, GetOutcomeName(outcome->kind));
       oracle_.CheckInsert(start, put, *outcome);
     }
@@ -279,7 +308,7 @@ class TransferScenario {
                          read.ok() ? read->properties.attributes.at(kTableAttribute) : "");
     }
     if (const auto page = co_await node.core().ListNamespaces({.prefix = namespace_name}, deadline);
-        page.ok()) {
+        page.ok() && !(may_omit_namespaces_ && page->namespace_names.empty())) {
       oracle_.CheckIsListed(start, namespace_name, !page->namespace_names.empty());
     }
   }
@@ -348,31 +377,8 @@ class TransferScenario {
                     namespace_name);
   }
 
-  Task<Status> CheckPoolOnce(SimNode& checker, FsckOptions options) {
-    const Result<FsckReport> report =
-        co_await CheckPool(checker.pool(), 1, std::move(options), 30s);
-    reporter_.Trace("fsck ends: {}", report.status().message());
-    for (size_t index = 0; report.ok() && index < report->problems.size(); ++index) {
-      const FsckProblem& problem = report->problems[index];
-      reporter_.Check(false, "S155: fsck reports {} at {} in an intact pool: {}",
-                      GetProblemName(problem.kind), problem.object_key, problem.message);
-    }
-    co_return report.status();
-  }
-
-  Task<bool> CheckPoolRepeatedly(SimNode& checker) {
-    while (!is_stopping_) {
-      const Status status =
-          co_await CheckPoolOnce(checker, {.rebuild_index = random_.DrawBool(0.2)});
-      reporter_.Check(status.ok() || IsTransient(status.code()), "S155: fsck has failed: {}",
-                      status.message());
-      co_await Sleep(checker.runtime(), random_.DrawDuration(10ms, 2s));
-    }
-    co_return true;
-  }
-
-  void CheckFinalState(SimNode& checker) {
-    SimNode& node = *nodes_.front();
+  void CheckFinalState() override {
+    SimNode& node = *DrawNode();
     for (const char* namespace_name : kTransferNamespaces) {
       const Result<PartPage> page = node.Run(ListCurrentParts(node, namespace_name, 60s));
       if (!reporter_.Check(page.ok(), "the final listing has failed: {}",
@@ -385,48 +391,17 @@ class TransferScenario {
       }
     }
     oracle_.CheckAllRowsWereListed();
-    Status status = checker.Run(CheckPoolOnce(checker, {.verify_data = true}));
-    // An idle table is still joined, which a check may meet.
-    for (int count = 0; count < 2 && IsTransient(status.code()); ++count) {
-      status = checker.Run(CheckPoolOnce(checker, {.verify_data = true}));
-    }
-    reporter_.Check(status.ok(), "S155: the final fsck has failed: {}", status.message());
   }
 
-  // No node resolves the intents, and nothing changes, so the check has no reason to fail.
-  void CheckInterruptedExchange(SimNode& checker) {
-    const TransferOracle::Layout& layout = oracle_.layout();
-    SimNode& node = *nodes_.front();
-    std::ignore = SpawnFuture(
-        node.tasks(),
-        node.core().Commit({{ExchangeNamespaces{layout.begin()->first, layout.rbegin()->first}}}));
-    // A leader that has logged its intent logs no resolution, so only the other shards apply
-    // theirs.
-    cluster_.scheduler().RunFor(std::chrono::milliseconds(random_.DrawInteger(50, 300)));
-    cluster_.server().SetFaults({{.methods = {StoreMethod::kPut},
-                                  .client = random_.DrawElement(nodes_)->address(),
-                                  .error_before_apply = 1}});
-    cluster_.scheduler().RunFor(500ms);
-    for (SimNode* each : std::exchange(nodes_, {})) {
-      cluster_.CrashNode(*each);
-    }
-    cluster_.scheduler().RunFor(10s);
-    const Status status = checker.Run(CheckPoolOnce(checker, {}));
-    reporter_.Check(status.ok(), "S155: the check of a stopped pool has failed: {}",
-                    status.message());
-  }
-
-  RandomSource random_;
   size_t row_count_ = 0;
-  bool is_stopping_ = false;
-  Cluster cluster_;
-  Reporter reporter_;
   TransferOracle oracle_{reporter_};
-  std::vector<SimNode*> nodes_;  // An entry is null while its node restarts.
-  SimNode* store_reader_ = nullptr;
 };
 
 }  // namespace
+
+std::unique_ptr<Workload> CreateTransferWorkload(WorkloadEnvironment environment) {
+  return std::make_unique<TransferWorkload>(std::move(environment));
+}
 
 SeedResult RunTransferScenario(uint64_t seed, bool is_tracing) {
   return TransferScenario(seed, is_tracing).Run();
