@@ -59,6 +59,9 @@ void AdaptSettings(const WorkloadMix& mix, Settings& settings) {
   for (NodeConfig& node : settings.nodes) {
     // The workloads repeat an operation until it has an outcome.
     node.options.pool_settings.receipt_retention = PoolSettings().receipt_retention;
+    // As with any setting of a node. A transfer waits for the flush of more than that.
+    CatalogTuning& catalog = node.tuning.leader.catalog;
+    catalog.flush_bytes = std::min(catalog.flush_bytes, catalog.max_flush_bytes);
     // The smallest of these limits suit a few dozen parts. With more, an erasure takes hours.
     size_t& object_bytes = node.tuning.leader.log.checkpoint_object_bytes;
     object_bytes = std::max<size_t>(object_bytes, 4096);

@@ -15,8 +15,8 @@
 
 namespace deed::sim {
 
-// Of the namespaces of all workloads. CatalogOracle has no model of their transfers and reused ids,
-// so it omits them.
+// Of the namespaces of all workloads. CatalogOracle has no model of their operations, and omits
+// them.
 inline constexpr std::string_view kWorkloadPrefix = "w.";
 
 struct WorkloadEnvironment {
@@ -87,8 +87,13 @@ class Workload {
   Task<Outcome> CommitUntilResolved(std::vector<Mutation> mutations) {
     const Transaction transaction{std::move(mutations), store_reader_->core().CreateOperationId(),
                                   5s};
+    const auto is_final = [this](const Result<Outcome>& outcome) {
+      reporter_.Trace("a try of a serial operation ends: {}",
+                      outcome.ok() ? outcome->message : outcome.status().message());
+      return IsResolved(outcome);
+    };
     co_return *co_await CallUntilFinal<Result<Outcome>>(
-        [transaction](SimNode& node) { return node.core().Commit(transaction); }, IsResolved, 6s);
+        [transaction](SimNode& node) { return node.core().Commit(transaction); }, is_final, 6s);
   }
 
   static bool IsResolved(const Result<Outcome>& outcome) {
