@@ -119,7 +119,7 @@ Task<> HealthMonitor::CheckSuspicion() {
   const bool was_degraded = !dependencies_.policy.degradation().empty();
   if (congestion_.HasSlowedDown() && co_await IsThreadAnOutlier()) {
     Degrade(congestion_.IsStarved()
-                ? "its thread is saturated and gets almost no CPU time"
+                ? "its thread has work, but often gets no CPU time"
                 : "its thread lags on a core that has become several times slower");
   } else if (was_degraded && !is_store_path_slow_ && IsThreadSlowUnderLoad() &&
              AreMostPeersHealthy()) {

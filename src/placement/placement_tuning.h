@@ -40,7 +40,7 @@ struct PlacementTuning {
 
   // A node compares itself with its peers once a store request has waited this long,
   Duration slow_store_delay = 500ms;
-  // or once most of its timers fire this late.
+  // or once its thread loses time. A lag up to this is noise; see CongestionDetector.
   Duration max_thread_lag = 15ms;
   // Returns the CPU time of the calling thread. A simulated node has none.
   std::optional<Duration> (*get_thread_cpu_time)(Runtime&) = [](Runtime&) {
