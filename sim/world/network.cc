@@ -113,6 +113,16 @@ Task<bool> Network::Transmit(const Exchange& exchange, const std::string& from,
   co_return true;
 }
 
+Task<> Network::DeliverClose(std::string address, std::set<std::string> reset_addresses) {
+  co_await Sleep(runtime_, options_.min_latency);
+  const std::map<std::string, SimTransport*> transports(transports_.begin(), transports_.end());
+  for (const auto& [other, transport] : transports) {
+    if (!reset_addresses.contains(other) && GetLink(address, other) == LinkState::kConnected) {
+      transport->readers_.Spawn(transport->ReceiveClose(address));
+    }
+  }
+}
+
 Task<> Network::DeliverRequest(Exchange exchange, Cord request, TimePoint send_time) {
   if (!co_await Transmit(exchange, exchange.caller, exchange.callee, request.size(), send_time)) {
     co_return;
@@ -151,13 +161,16 @@ SimTransport::SimTransport(Network& network, SimRuntime& runtime, std::string ad
 
 SimTransport::~SimTransport() {
   SetHandler(nullptr);
+  std::set<std::string> reset_addresses;
   for (auto& [caller, connection] : connections_) {
+    reset_addresses.insert(caller);
     for (Connection::Request& request : connection.requests) {
       SendReply(std::move(request.exchange),
                 MakeError(StatusCode::kUnavailable, "connection reset"));
     }
   }
   network_.transports_.erase(address_);
+  network_.messages_.Spawn(network_.DeliverClose(address_, std::move(reset_addresses)));
 }
 
 void SimTransport::SetHandler(Handler handler) {
@@ -193,6 +206,11 @@ TimePoint SimTransport::ReserveBandwidth(TimePoint& busy_until, TimePoint start_
       std::max(busy_until, start_time) +
       duration_cast<Duration>(1s * (static_cast<double>(size) / options_.bytes_per_second));
   return busy_until;
+}
+
+Task<> SimTransport::ReceiveClose(std::string address) {
+  ReportClose(address);
+  co_return;
 }
 
 void SimTransport::ReceiveRequest(Network::Exchange exchange, Cord request) {

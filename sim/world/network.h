@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -91,6 +92,8 @@ class Network {
   TimePoint ScheduleArrival(const std::string& from, const std::string& to, size_t size,
                             TimePoint send_time);
   Task<> RetransmitUntilRestored(std::string from, std::string to);
+  // Tells the other transports that the process at `address` has closed its connections.
+  Task<> DeliverClose(std::string address, std::set<std::string> reset_addresses);
   Task<> DeliverRequest(Exchange exchange, Cord request, TimePoint send_time);
   Task<> DeliverReply(Exchange exchange, Result<Cord> reply, TimePoint send_time);
 
@@ -107,7 +110,8 @@ class Network {
   TaskScope messages_{runtime_};
 };
 
-// Destroying it resets the calls that it serves, and frees its address for another transport.
+// Destroying it fails the calls that it serves, closes its connections, and frees its address for
+// another transport. A connection with unread requests is reset instead.
 class SimTransport final : public PeerTransport {
  public:
   SimTransport(Network& network, SimRuntime& runtime, std::string address,
@@ -140,6 +144,7 @@ class SimTransport final : public PeerTransport {
 
   // Returns the end of a transfer that starts at or after `start_time`, and updates `busy_until`.
   TimePoint ReserveBandwidth(TimePoint& busy_until, TimePoint start_time, size_t size) const;
+  Task<> ReceiveClose(std::string address);
   void ReceiveRequest(Network::Exchange exchange, Cord request);
   Task<> ReadRequests(ConnectionMap::iterator entry);
   void SendReply(Network::Exchange exchange, Result<Cord> reply);

@@ -185,8 +185,9 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
     ApplyCredentials(load_credentials(&credentials), credentials, loop, *server, gateway.get());
   }
   signals.Unblock();
+  loop.Post([&service = GetServerHost(*node).service] { service.StartLeaving(); });
   DrainServers(*server, gateway.get(), arguments.settings.shutdown_delay);
-  return ExitCode::kSuccess;  // The node's destructor hands over its namespaces.
+  return ExitCode::kSuccess;  // The node's destructor hands over the remaining namespaces.
 }
 
 }  // namespace

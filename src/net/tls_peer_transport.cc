@@ -131,7 +131,19 @@ class TlsPeerTransport final : public PeerTransport {
       connection.SendAnnouncement(FormatAnnouncementPrefix(stream->GetSocket().GetLocalEndpoint()) +
                                   address_);
     }
-    co_return co_await connection.Run(loop_, *stream, dispatcher_, nullptr);
+    co_return co_await RunConnection(connection, *stream, nullptr);
+  }
+
+  // Returns the error that ends the connection.
+  Task<Status> RunConnection(PeerConnection& connection, Stream& stream,
+                             PeerConnection::AnnouncementHandler on_announcement) {
+    Status error = co_await connection.Run(loop_, stream, dispatcher_, std::move(on_announcement));
+    const auto entry = std::ranges::find(connections_, &connection,
+                                         [](const auto& other) { return other.second.get(); });
+    if (entry != connections_.end() && stream.GetSocket().GetPeerState() == PeerState::kClosed) {
+      ReportClose(entry->first);
+    }
+    co_return error;
   }
 
   Task<> AcceptConnections(Listener listener) {
@@ -162,7 +174,7 @@ class TlsPeerTransport final : public PeerTransport {
     DEED_CO_RETURN_IF_ERROR(co_await handshake_.Run(stream, TlsRole::kServer));
     std::move(end_handshake).Invoke();
     TaskScope scope(loop_);
-    co_return co_await connection->Run(loop_, stream, dispatcher_, [&](const std::string& text) {
+    co_return co_await RunConnection(*connection, stream, [&](const std::string& text) {
       scope.Spawn(AdoptConnection(connection, stream.GetSocket().GetRemoteEndpoint(), text));
     });
   }

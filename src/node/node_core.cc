@@ -34,6 +34,7 @@ namespace {
 
 constexpr uint64_t kMaxPendingOperationCount = 65'536;
 constexpr size_t kMaxWakesInFlight = 32;
+constexpr Duration kEarlyHandoverTimeout = 10s;
 // Even a wait with a timeout of zero gets one lookup.
 constexpr std::chrono::milliseconds kMinLookupTimeout = 2s;
 
@@ -227,12 +228,23 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   co_return Status();
 }
 
+void NodeCore::StartLeaving() {
+  NodeComponents& node = *components_;
+  if (node.options.mode == NodeMode::kServer && !node.placement.is_leaving()) {
+    node.collector = nullptr;
+    node.placement.StartLeaving();
+    node.placement_service.early_handover.Spawn(
+        node.placement_service.balancer.Evacuate(node.runtime.GetTime() + kEarlyHandoverTimeout));
+  }
+}
+
 Task<> NodeCore::HandOverNamespaces(TimePoint deadline) {
   components_->collector = nullptr;  // It would adopt namespaces.
   components_->unloader.CancelAll();
   components_->resharding.CancelAll();
   components_->placement.StartLeaving();
   if (components_->options.mode == NodeMode::kServer) {
+    co_await components_->placement_service.early_handover.Join(0, deadline);
     co_await components_->placement_service.balancer.Evacuate(deadline);
   }
 }
@@ -263,6 +275,7 @@ Task<> NodeCore::Close(TimePoint deadline) {
   components_->collector = nullptr;
   components_->placement.StartLeaving();
   components_->placement_service.tasks.CancelAll();
+  components_->placement_service.early_handover.CancelAll();
   components_->repacker.CancelAll();
   components_->unloader.CancelAll();
   components_->resharding.CancelAll();
@@ -451,6 +464,13 @@ Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptio
   }
   co_return co_await RunUntilClosed(components_->follower_lister.ListPage(
       std::move(namespace_name), std::move(options), deadline));
+}
+
+Task<std::optional<Result<PartPage>>> NodeCore::TryListParts(std::string namespace_name,
+                                                             ListOptions options,
+                                                             TimePoint deadline) {
+  return components_->reader.RunUntilLeaderFails(
+      namespace_name, ListParts(namespace_name, std::move(options), deadline));
 }
 
 Task<Result<ChangePage>> NodeCore::ReadChanges(ChangeRequest request, MemoryReservation* memory) {

@@ -43,6 +43,10 @@ class NodeCore {
   // In kServer mode, opens the node's log and seals those of earlier processes with its server id.
   Task<Status> Start(TimePoint deadline);
 
+  // Starts to hand over the namespaces in the background, for a server that is about to drain its
+  // clients. HandOverNamespaces must still follow.
+  void StartLeaving();
+
   // Has other servers adopt this server's namespaces, and refuses theirs from now on. The node
   // still serves its callers. Whatever remains at `deadline` is taken over after Close.
   Task<> HandOverNamespaces(TimePoint deadline);
@@ -79,6 +83,9 @@ class NodeCore {
                                            MemoryReservation* memory = nullptr);
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
                                    TimePoint deadline);
+  // The same, but returns nullopt instead of waiting for the replacement of a leader.
+  Task<std::optional<Result<PartPage>>> TryListParts(std::string namespace_name,
+                                                     ListOptions options, TimePoint deadline);
   // For `memory`, see ChangeReader::ReadChanges.
   Task<Result<ChangePage>> ReadChanges(ChangeRequest request, MemoryReservation* memory = nullptr);
   Task<Result<VersionedProperties>> GetProperties(std::string namespace_name, TimePoint deadline);

@@ -20,6 +20,7 @@ constexpr int kFailureLifetimeFactor = 10;
 constexpr int kMaxPingTimeoutFactor = 24;
 constexpr Duration kMaxCongestedPingWait = 30s;
 constexpr Duration kMaxExtraPingDelay = 1s;
+// A new process may take the address of one that has exited, and a firewall may then refuse for it.
 constexpr Duration kExitDetectionPeriod = 5s;
 constexpr Duration kVerificationTimeout = 10s;
 constexpr size_t kMaxIdlePeerCount = 4096;
@@ -57,6 +58,30 @@ Result<PeerRequest> DecodePeerRequest(const Cord& bytes) {
   Cord message = bytes.Subcord(kSizeBytes, size);
   DEED_RETURN_IF_ERROR(ParseMessage(ToStdView(message.Flatten()), request.message));
   return request;
+}
+
+PeerClient::PeerClient(PoolAccess& pool, const NodeIdentity& identity, const PeerTuning& tuning,
+                       PeerVerifier& verifier, PeerTransport* transport)
+    : pool_(pool),
+      runtime_(pool.runtime),
+      identity_(identity),
+      tuning_(tuning),
+      verifier_(verifier),
+      transport_(transport),
+      pings_(runtime_) {
+  if (transport_ != nullptr) {
+    transport_->SetCloseObserver([this](const std::string& address) {
+      if (const auto entry = peers_.find(address); entry != peers_.end()) {
+        entry->second->close_time = runtime_.GetTime();
+      }
+    });
+  }
+}
+
+PeerClient::~PeerClient() {
+  if (transport_ != nullptr) {
+    transport_->SetCloseObserver(nullptr);
+  }
 }
 
 Task<Result<pb::Reply>> PeerClient::Call(std::string address, PeerRequest& request,
@@ -99,28 +124,25 @@ std::string PeerClient::GetStoreError(const std::string& address) {
   return GetPeer(address)->store_error;
 }
 
-pb::AcknowledgedPosition PeerClient::GetAcknowledgedPosition(const std::string& address) {
-  const LogId log = GetPeer(address)->log;
-  pb::AcknowledgedPosition result;
-  result.set_log_id(log.value);
-  result.set_position(guard_.GetAcknowledgedPosition(log));
-  return result;
-}
-
 bool PeerClient::IsRefusing(const std::string& address) { return GetPeer(address)->is_refusing; }
 
-// A firewall or a wrong address refuses too, but for longer than kExitDetectionPeriod.
 bool PeerClient::AppearsExited(const std::string& address) {
   const PeerPointer peer = GetPeer(address);
-  return peer->is_refusing &&
-         runtime_.GetTime() <
-             std::max(peer->last_reply_time, peer->exit_report_time) + kExitDetectionPeriod;
+  return peer->is_refusing && runtime_.GetTime() < peer->close_time + kExitDetectionPeriod;
 }
 
-void PeerClient::RecordReportedExit(const std::string& address) {
-  const PeerPointer peer = GetPeer(address);
-  peer->exit_report_time = runtime_.GetTime();
-  StartPing(peer);
+void PeerClient::AddLeaderReport(const std::string& address, pb::Request& request) {
+  const LogId log = GetPeer(address)->log;
+  request.set_has_leader_exited(AppearsExited(address));
+  request.mutable_leader_position()->set_log_id(log.value);
+  request.mutable_leader_position()->set_position(guard_.GetAcknowledgedPosition(log));  // S97
+}
+
+Task<> PeerClient::ConfirmReportedExit(std::string address) {
+  GetPeer(address)->close_time = runtime_.GetTime();
+  if (!IsRefusing(address)) {
+    co_await IsReachable(std::move(address));
+  }
 }
 
 PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
@@ -183,7 +205,9 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   runtime_.Count<"peer.sent_bytes">(request_bytes);
   CountTransfer(*peer, request_bytes);
   const TimePoint start_time = runtime_.GetTime();
-  Result<Cord> bytes = co_await transport_->Call(peer->address, std::move(request), deadline);
+  Result<Cord> bytes = co_await (
+      peer->relay_address.empty() ? transport_->Call(peer->address, std::move(request), deadline)
+                                  : CallThroughSelectedRelay(peer, std::move(request), deadline));
   peer->is_refusing = bytes.code() == StatusCode::kNotFound;
   if (bytes.code() == StatusCode::kOverloaded) {
     // The route is right, but the transport's rejection does not show that the node itself runs.
@@ -208,7 +232,7 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
       (was_connected || transit > tuning_.ping_timeout / 2)) {
     pool_.controller->link().RecordCall(now, peer->path, transit, request_bytes + bytes->size());
   }
-  peer->is_in_other_zone = reply.zone() != identity_.zone;
+  peer->zone = reply.zone();
   CountTransfer(*peer, bytes->size());
   if (reply.is_stalled() && !reply.has_report() && pool_.controller->IsRecovering()) {
     // After an outage, each node would otherwise load the logs of all others and seal them.
@@ -262,11 +286,14 @@ Duration PeerClient::GetPingSlack(const Peer& peer) const {
 }
 
 void PeerClient::CountTransfer(const Peer& peer, size_t size_bytes) {
-  runtime_.Count<"peer.cross_zone_bytes">(peer.is_in_other_zone ? size_bytes : 0);
+  const bool is_in_other_zone =
+      peer.last_reply_time != TimePoint::min() && peer.zone != identity_.zone;
+  runtime_.Count<"peer.cross_zone_bytes">(is_in_other_zone ? size_bytes : 0);
 }
 
 Task<Result<pb::Reply>> PeerClient::WaitForFailure(PeerPointer peer) {
   TimePoint silence_start_time = runtime_.GetTime();
+  const uint64_t relay_selection_count = peer->relay_selection_count;
   do {
     // Otherwise the pings would grow with the delay of the network, and add to it.
     const Duration delay =
@@ -277,6 +304,10 @@ Task<Result<pb::Reply>> PeerClient::WaitForFailure(PeerPointer peer) {
     }
     if (peer->last_reply_time <= silence_start_time && !co_await IsReachable(peer->address)) {
       co_return GetUnreachableError(peer->address);
+    }
+    if (peer->relay_selection_count != relay_selection_count) {  // The route is still right.
+      co_return MakeErrorReply(
+          MakeError(StatusCode::kOverloaded, "the path to {} has changed", peer->address));
     }
     silence_start_time = peer->last_reply_time;
   } while (!peer->is_stalled);
@@ -295,7 +326,11 @@ Future<bool> PeerClient::StartPing(const PeerPointer& peer) {
 Task<bool> PeerClient::SendPing(PeerPointer peer) {
   const TimePoint start_time = runtime_.GetTime();
   const Duration max_wait = GetMaxPingWait();
-  const Result<pb::Reply> reply = co_await Send(peer, EncodePeerRequest({}), start_time + max_wait);
+  const bool was_relayed = !peer->relay_address.empty();
+  Result<pb::Reply> reply = co_await Send(peer, EncodePeerRequest({}), start_time + max_wait);
+  if (was_relayed && reply.ok() && reply->code() == pb::Reply::FAILED) {  // The relay has failed.
+    reply = co_await Send(peer, EncodePeerRequest({}), start_time + max_wait);
+  }
   const bool is_answered = reply.ok() && reply->code() == pb::Reply::OK;
   const TimePoint now = runtime_.GetTime();
   if (is_answered && now - start_time > tuning_.ping_timeout / 2) {
@@ -309,6 +344,7 @@ Task<> PeerClient::RunPing(PeerPointer peer, Future<bool> result) {
   const Duration timeout = tuning_.ping_timeout;
   TimePoint deadline = start_time + timeout + GetPingSlack(*peer);
   const Future<bool> reply = SpawnFuture(pings_, SendPing(peer));
+  pings_.Spawn(SearchRelay(peer, reply));
   // The slack ends with the late replies that justify it.
   while (deadline > runtime_.GetTime() + RecentDelay::kLifetime &&
          !co_await reply.Wait(runtime_.GetTime() + RecentDelay::kLifetime)) {
@@ -324,6 +360,7 @@ Task<> PeerClient::RunPing(PeerPointer peer, Future<bool> result) {
     runtime_.Count<"node.ping_failures">();
     peer->failed_until = runtime_.GetTime() + kFailureLifetimeFactor * timeout;
     peer->is_stalled = false;
+    peer->relay_address.clear();
     // An earlier refusal does not describe a process that has started since, and is paused.
     peer->is_refusing = peer->is_refusing && reply.IsReady();
   }

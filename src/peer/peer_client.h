@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "attempt/pool_access.h"
 #include "flow/link_monitor.h"
@@ -33,20 +34,24 @@ Result<PeerRequest> DecodePeerRequest(const Cord& bytes);
 
 // Calls other nodes. A call may wait for the store for a long time, so pings and not timeouts tell
 // a slow leader from one that is paused or cut off.
+//
+// A peer is unreachable only if no path leads to it. While a ping is overdue, it is repeated
+// through a few other nodes, and the calls then follow the relay that has answered, until the
+// direct path answers again. So a partial partition moves no shard. peer_relay.cc has that part.
 class PeerClient {
  public:
+  // `transport` is null for a node that calls no peer.
   PeerClient(PoolAccess& pool, const NodeIdentity& identity, const PeerTuning& tuning,
-             PeerVerifier& verifier, PeerTransport* transport)
-      : pool_(pool),
-        runtime_(pool.runtime),
-        identity_(identity),
-        tuning_(tuning),
-        verifier_(verifier),
-        transport_(transport),
-        pings_(runtime_) {}
+             PeerVerifier& verifier, PeerTransport* transport);
+  PeerClient(const PeerClient&) = delete;
+  PeerClient& operator=(const PeerClient&) = delete;
+  ~PeerClient();
 
   // Fails as soon as the peer is unreachable or reports that it is stalled.
   Task<Result<pb::Reply>> Call(std::string address, PeerRequest& request, TimePoint deadline);
+
+  // Serves a request with `relay_to_address`, whose sender is verified (S25).
+  Task<pb::Reply> ServeRelay(const PeerRequest& request, TimePoint deadline);
 
   // Returns true if the peer answers a ping.
   Task<bool> IsReachable(std::string address);
@@ -69,15 +74,15 @@ class PeerClient {
   // Returns the repeated store error that the last reply of the node named, or nothing.
   std::string GetStoreError(const std::string& address);
 
-  // Returns the log of the node's last reply, with the greatest position heard for it (S97).
-  pb::AcknowledgedPosition GetAcknowledgedPosition(const std::string& address);
-
-  // Returns true if the peer has refused the latest connection.
+  // Returns true if the peer has refused the latest connection. So does a firewall.
   bool IsRefusing(const std::string& address);
-  // Returns true if the peer answered recently, and now refuses connections.
+  // Returns true if the peer has closed a connection lately, and refuses new ones.
   bool AppearsExited(const std::string& address);
-  // Records that another node has seen this. The peer must refuse this node too.
-  void RecordReportedExit(const std::string& address);
+  // Tells the successor of the leader at `address` what this node has seen of that leader.
+  void AddLeaderReport(const std::string& address, pb::Request& request);
+  // Records that another node has seen the peer exit, and waits until the peer has refused this
+  // node too, or has not.
+  Task<> ConfirmReportedExit(std::string address);
 
   const PeerTuning& tuning() const { return tuning_; }
 
@@ -90,15 +95,18 @@ class PeerClient {
     LinkMonitor::Path path;
     uint64_t verified_process_id = 0;
     TimePoint last_reply_time = TimePoint::min();
-    TimePoint exit_report_time = TimePoint::min();
+    TimePoint close_time = TimePoint::min();  // Of a connection with this node or another.
     // Until this time, calls fail without waiting for another ping timeout.
     TimePoint failed_until = TimePoint::min();
     LogId log;
     bool is_stalled = false;
     std::string store_error;
     bool is_refusing = false;
-    bool is_in_other_zone = false;
+    std::string zone;
     std::optional<Future<bool>> ping;
+    std::string relay_address;  // Set while the calls pass through that node.
+    uint64_t relay_selection_count = 0;
+    TimePoint direct_probe_time = TimePoint::min();  // The earliest for the next one.
   };
   using PeerPointer = std::shared_ptr<Peer>;
 
@@ -106,6 +114,14 @@ class PeerClient {
   Task<Result<pb::Reply>> SendVerified(PeerPointer peer, PeerRequest& request, TimePoint deadline);
   Task<Status> VerifyCallee(const Peer& peer, const pb::Process& callee, TimePoint deadline);
   Task<Result<pb::Reply>> Send(PeerPointer peer, Cord request, TimePoint deadline);
+  // Returns the serialized reply, like PeerTransport::Call.
+  Task<Result<Cord>> CallThroughRelay(std::string relay_address, std::string address, Cord request,
+                                      TimePoint deadline);
+  Task<Result<Cord>> CallThroughSelectedRelay(PeerPointer peer, Cord request, TimePoint deadline);
+  Task<> ProbeDirectPath(PeerPointer peer);
+  // Sets `ping_reply` if it is overdue and a relay reaches `peer`.
+  Task<> SearchRelay(PeerPointer peer, Future<bool> ping_reply);
+  std::vector<std::string> SelectRelayCandidates(const Peer& peer) const;
   Task<Result<pb::Reply>> WaitForFailure(PeerPointer peer);
   Future<bool> StartPing(const PeerPointer& peer);
   Task<bool> SendPing(PeerPointer peer);

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,10 +12,15 @@
 namespace deed {
 
 // Asks the servers for the position up to which they have heard that a log is in effect (S134). A
-// command, or a server that has just started, has not followed the log, and would take the loss of
-// its last segments for its end.
+// node that lacks that position would take the loss of the log's last segments for its end.
+//
+// The answers only detect damage, so no single server may block a seal. A round of calls ends when
+// each server has answered or refused, or when no further answer arrives for a timeout. An error
+// reply is no answer. See journal/takeover.md.
 class WitnessQuery {
  public:
+  using AddressSet = std::set<std::string>;
+
   WitnessQuery(PoolAccess& pool, const NodeIdentity& identity, uint32_t member_shard_count,
                PeerClient& peers)
       : pool_(pool), identity_(identity), member_shard_count_(member_shard_count), peers_(peers) {}
@@ -29,18 +36,27 @@ class WitnessQuery {
   // The same for a read, which all servers may send at once. A server asks only the sample.
   Task<Status> SamplePositions(LogId log, TimePoint deadline);
 
-  // Starts to ask the nodes at `addresses` like CollectPositions. The result waits for their
-  // answers, and then calls CollectPositions unless IsWitness. It must not outlive this object.
-  std::function<Task<Status>(TimePoint)> StartQuery(LogId log, std::vector<std::string> addresses);
+  // For a takeover: starts to ask the nodes at `addresses` like CollectPositions, and unless
+  // IsWitness also the registered servers. Call the result after the fence. It waits for the
+  // answers. Unless `has_writer_exited`, the writer may have acknowledged segments since, so it
+  // then asks again those that the first round has not found unreachable. It must not outlive this
+  // object.
+  std::function<Task<Status>(TimePoint)> StartQuery(LogId log, AddressSet addresses,
+                                                    bool has_writer_exited);
 
  private:
   enum class Purpose : uint8_t { kSeal, kRead };
 
-  Task<Status> FinishQuery(LogId log, Future<Status> answers, TimePoint deadline);
-  Task<Status> AskServers(LogId log, Purpose purpose, std::vector<std::string> addresses,
-                          TimePoint retry_deadline);
+  Task<Status> RunFirstRound(LogId log, std::shared_ptr<AddressSet> addresses);
+  // `addresses` is null if the first round suffices.
+  Task<Status> FinishQuery(LogId log, Future<Status> first_round,
+                           std::shared_ptr<AddressSet> addresses, TimePoint deadline);
+  Task<Status> AddRegisteredServers(LogId log, AddressSet& addresses);
   Task<Status> AskRegisteredServers(LogId log, Purpose purpose);
-  Task<> AskServer(LogId log, std::string address, TimePoint retry_deadline);
+  Task<> AskServers(LogId log, Purpose purpose, std::vector<std::string> addresses);
+  // Sets `answer_time` if the server answers.
+  Task<> AskServer(LogId log, std::string address, TimePoint& answer_time);
+  Duration GetAnswerTimeout() const;
 
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;
@@ -49,7 +65,7 @@ class WitnessQuery {
   PeerClient& peers_;
   SingleFlight<LogId> queries_{runtime_};
   SingleFlight<LogId> read_queries_{runtime_};
-  SingleFlight<LogId> started_queries_{runtime_};
+  TaskScope first_rounds_{runtime_};
 };
 
 }  // namespace deed

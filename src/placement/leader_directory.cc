@@ -72,6 +72,12 @@ void LeaderDirectory::EstablishInBackground(const ShardId& shard) {
   StartSearch(shard, runtime_.GetTime() + kBackgroundTimeout);
 }
 
+bool LeaderDirectory::NeedsReplacement(const ShardId& shard) {
+  const RouteTable::Entry* entry = FindEntry(shard);
+  return searches_.Find(shard) ||
+         (entry != nullptr && entry->state == RouteTable::State::kUnreachable);
+}
+
 Task<> LeaderDirectory::AwaitReplacement(ShardId shard, TimePoint deadline) {
   if (searches_.Find(shard)) {
     co_await WaitForSearch(shard, deadline);
@@ -137,22 +143,62 @@ Task<Status> LeaderDirectory::ReclaimIfAbandoned(ShardId shard, uint64_t release
 }
 
 Task<Status> LeaderDirectory::AwaitSuccessor(ShardId shard, std::string leader_address) {
+  bool is_refusing = co_await IsRefusingPings(leader_address);
   for (const std::string& address : dependencies_.members.RankSuccessors(leader_address, shard)) {
+    const TimePoint deadline = runtime_.GetTime() + kBackgroundTimeout;
     if (address == own_address_) {
+      if (is_refusing) {
+        co_await ReplaceIfRefusing(shard, leader_address);
+      }
+      co_await WaitForSearch(shard, deadline);
       break;
     }
     PeerRequest request;
     request.message.set_namespace_name(shard.namespace_name());
     request.message.set_await_route(true);
-    const Result<pb::Reply> reply = co_await dependencies_.peers.Call(
-        address, request, runtime_.GetTime() + kBackgroundTimeout);
+    if (is_refusing) {
+      request.message.set_refusing_leader(leader_address);
+      dependencies_.peers.AddLeaderReport(leader_address, request.message);
+    }
+    const Result<pb::Reply> reply = co_await dependencies_.peers.Call(address, request, deadline);
     // A successor that knows no other leader may have declined the takeover.
     if (reply.ok() && reply->has_route() && reply->route().address() != leader_address) {
       AddHint(shard, reply->route());
       break;
     }
+    is_refusing = is_refusing && !reply.ok();  // One that has replied may reach the leader.
   }
   co_return Status();
+}
+
+// A reset call does not show whether the peer still listens.
+Task<bool> LeaderDirectory::IsRefusingPings(std::string address) {
+  if (!dependencies_.peers.HasFailed(address)) {
+    co_await dependencies_.peers.IsReachable(address);
+  }
+  co_return dependencies_.peers.IsRefusing(address);
+}
+
+Task<> LeaderDirectory::ReplaceIfRefusing(ShardId shard, std::string address) {
+  if (dependencies_.identity.mode != NodeMode::kServer || dependencies_.policy.is_draining() ||
+      dependencies_.own_log.Find(shard) != nullptr || !co_await IsRefusingPings(address)) {
+    co_return;
+  }
+  // The leader may have moved or unloaded the shard before it exited.
+  const Result<BindingRevision> binding =
+      co_await dependencies_.bindings.Read(shard, runtime_.GetTime() + kBackgroundTimeout);
+  if (!binding.ok()) {
+    co_return;
+  }
+  if (binding->value.peer_address() != address) {
+    routes_.AddHint(HashShard(shard), binding->value.peer_address(),
+                    GetCurrentTerm(binding->value).term());
+    co_return;
+  }
+  runtime_.Count<"node.takeovers_for_reads">();
+  EstablishInBackground(shard);
+  takeovers_.at(shard)->AddGoal(Goal::kReplacement);
+  takeovers_.at(shard)->Suspect(std::move(address));
 }
 
 Task<> LeaderDirectory::WaitForSearch(ShardId shard, TimePoint deadline) {
@@ -166,14 +212,18 @@ Task<std::optional<pb::Reply>> LeaderDirectory::Admit(const pb::Request& request
   const ShardId shard(request.namespace_name());
   const bool is_draining = dependencies_.policy.is_draining();
   Status status;
+  if (request.has_leader_exited()) {
+    co_await dependencies_.peers.ConfirmReportedExit(
+        request.has_await_route() ? request.refusing_leader() : request.replace_leader());
+  }
   if (request.has_await_route()) {
+    if (!request.refusing_leader().empty()) {
+      co_await ReplaceIfRefusing(shard, request.refusing_leader());
+    }
     co_await WaitForSearch(shard, deadline);
     co_return DescribeRoute(shard);
   }
   if (request.has_replace_leader() && !is_draining) {
-    if (request.has_leader_exited()) {
-      dependencies_.peers.RecordReportedExit(request.replace_leader());
-    }
     status = co_await Establish(shard, Goal::kReplacement, deadline, request.replace_leader());
     pb::Reply reply = status.ok() ? DescribeRoute(shard) : MakeErrorReply(status);
     if (reply.has_route()) {

@@ -48,8 +48,12 @@ class LeaderDirectory {
   // Starts the same search without waiting for it.
   void EstablishInBackground(const ShardId& shard);
 
-  // For a read: waits for a search that a writer has started, here or at the successor of an
-  // unreachable leader. It starts none.
+  // Returns true if the leader of `shard` has failed, or a search is running.
+  bool NeedsReplacement(const ShardId& shard);
+
+  // For a read: waits for a search, here or at the successor of an unreachable leader. A read
+  // starts one only if the leader refuses the connections of both this node and the successor, so
+  // it takes no shard from a leader that is paused or cut off.
   Task<> AwaitReplacement(ShardId shard, TimePoint deadline);
 
   // Precedes the execution of a peer's request. Returns the reply if this node does not lead the
@@ -68,6 +72,10 @@ class LeaderDirectory {
   Task<Status> ReclaimIfAbandoned(ShardId shard, uint64_t released_term, pb::Binding binding,
                                   TimePoint deadline);
   Task<Status> AwaitSuccessor(ShardId shard, std::string leader_address);
+  // Starts to replace the leader at `address` if it is bound, and refuses this server's
+  // connections.
+  Task<> ReplaceIfRefusing(ShardId shard, std::string address);
+  Task<bool> IsRefusingPings(std::string address);
   Task<> WaitForSearch(ShardId shard, TimePoint deadline);
   Task<Status> AdoptIfBoundHere(ShardId shard, uint64_t route_term, TimePoint deadline);
   Task<Status> AdoptLateBinding(ShardId shard);

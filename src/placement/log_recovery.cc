@@ -77,14 +77,15 @@ Task<Status> LogRecovery::WaitForServingWriter() {
 }
 
 // The last reply of the writer may be newer than the gossip. The query starts with the detection,
-// so the seal rarely has to wait for it.
+// so its handshakes and its wait for unreachable servers overlap the load.
 LogTail::SealCheck LogRecovery::AskLivePeers() {
-  std::vector<std::string> addresses;
+  WitnessQuery::AddressSet addresses;
   for (const pb::MemberRecord* peer : dependencies_.members.ListLivePeers()) {
-    addresses.push_back(peer->address());
+    addresses.insert(peer->address());
   }
-  std::erase(addresses, writer_address_);
-  return dependencies_.witnesses.StartQuery(log_, std::move(addresses));
+  addresses.erase(writer_address_);
+  return dependencies_.witnesses.StartQuery(log_, std::move(addresses),
+                                            dependencies_.peers.AppearsExited(writer_address_));
 }
 
 Task<Status> LogRecovery::DetectAndSeal() {
@@ -136,20 +137,17 @@ Task<Result<bool>> LogRecovery::ObserveStalledWriter(TimePoint deadline) {
 
 Task<Result<bool>> LogRecovery::ObserveSilentWriter(TimePoint deadline) {
   const PlacementTuning& tuning = dependencies_.tuning;
-  // A process that has exited answers no request, so its log only needs to stand still. The writes
-  // that it had in flight may still advance the log once.
-  const int advance_count = detector_ ? detector_->advance_count() : 0;
-  const bool appears_exited = requested_terms_.empty() && advance_count <= 1 &&
-                              dependencies_.peers.AppearsExited(writer_address_);
+  // A process that has exited releases nothing, so the fence runs beside the load.
+  if (dependencies_.peers.AppearsExited(writer_address_)) {
+    runtime_.Count<"node.release_requests_skipped">();
+    co_return true;
+  }
   // Further requests wait for a sign of life. Otherwise they would contend with the fence.
-  if (!appears_exited && (requested_terms_.empty() || advance_count > 0) &&
-      !std::ranges::includes(requested_terms_, terms_)) {
+  if (!detector_ || ((requested_terms_.empty() || detector_->advance_count() > 0) &&
+                     !std::ranges::includes(requested_terms_, terms_))) {
     DEED_CO_RETURN_IF_ERROR(co_await RequestReleases(deadline));
     detector_.emplace(FailureDetector::Timeouts{tuning.seal_grace, tuning.release_timeout});
     detector_->Restart(runtime_.GetTime());
-  } else if (!detector_) {
-    runtime_.Count<"node.release_requests_skipped">();
-    detector_.emplace(FailureDetector::Timeouts{.answer = tuning.release_timeout});
   }
   const TimePoint start_time = runtime_.GetTime();
   DEED_CO_ASSIGN_OR_RETURN(const auto view, co_await tail_->PollView(deadline));

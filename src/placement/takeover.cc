@@ -119,9 +119,7 @@ Task<Result<Takeover::State>> Takeover::Delegate(TimePoint deadline) {
   PeerRequest request;
   request.message.set_namespace_name(shard_.namespace_name());
   request.message.set_replace_leader(delegated_address_);
-  request.message.set_has_leader_exited(dependencies_.peers.AppearsExited(delegated_address_));
-  *request.message.mutable_leader_position() =
-      dependencies_.peers.GetAcknowledgedPosition(delegated_address_);
+  dependencies_.peers.AddLeaderReport(delegated_address_, request.message);
   // The successor may have delegated to this node, whose goal then changes.
   const std::optional<Result<pb::Reply>> reply = co_await goal_changed_.RunUntilNotified(
       dependencies_.peers.Call(*successor, request, deadline));

@@ -132,6 +132,9 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
       !status.ok()) {
     co_return MakeErrorReply(status);
   }
+  if (request->message.has_relay_to_address()) {
+    co_return co_await placement_service_.peers.ServeRelay(*request, deadline);
+  }
   const ShardId id(name);
   if (!request->message.follow().is_to_relay() &&
       (!request->message.has_execute() || own_log_.Find(id) == nullptr)) {

@@ -37,9 +37,6 @@ class Router {
   // Describes the path of an operation to its leader. `route` is unset if this node leads.
   LeaderPath GetLeaderPath(const std::optional<Route>& route, const PeerRequest& request);
 
-  // Returns true if `address` has refused the latest connection, which no paused process does.
-  bool IsRefusing(const std::string& address) { return peers_.IsRefusing(address); }
-
  private:
   // S92. Runs `send` after a check of the request's caller, and again whenever the leader asks for
   // another check. Call it after the last wait, during which this process may have been paused.

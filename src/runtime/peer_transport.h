@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <utility>
 
 #include "base/bytes.h"
 #include "deed/status.h"
@@ -17,6 +18,7 @@ inline constexpr size_t kMaxPeerMessageBytes = size_t{256} << 20;
 class PeerTransport {
  public:
   using Handler = std::function<Task<Cord>(Cord request)>;
+  using CloseObserver = std::function<void(const std::string& address)>;
 
   virtual ~PeerTransport() = default;
 
@@ -31,6 +33,20 @@ class PeerTransport {
   // address are concurrent, so a slow handler delays no other call. Fails with kNotFound if the
   // address refuses the connection.
   virtual Task<Result<Cord>> Call(std::string address, Cord request, TimePoint deadline) = 0;
+
+  // `observer` is called when a peer ends an established connection with a FIN, as the kernel does
+  // for a process that exits. A firewall drops or resets a connection instead. It may be null.
+  void SetCloseObserver(CloseObserver observer) { close_observer_ = std::move(observer); }
+
+ protected:
+  void ReportClose(const std::string& address) const {
+    if (close_observer_) {
+      close_observer_(address);
+    }
+  }
+
+ private:
+  CloseObserver close_observer_;
 };
 
 }  // namespace deed

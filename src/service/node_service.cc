@@ -246,8 +246,23 @@ SharedPart NodeService::GuessCurrentPart(const std::string& namespace_name,
   return parts_.FindOnlyVersion(namespace_name, name, runtime().GetTime());
 }
 
+void NodeService::StartLeaving() { core_.StartLeaving(); }
+
 Task<Result<PartPage>> NodeService::ListParts(std::string namespace_name, ListOptions options,
                                               MemoryReservation& memory, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(co_await ReservePage(options, memory, deadline));
+  if (auto page = co_await core_.TryListParts(namespace_name, options, deadline)) {
+    co_return *std::move(page);
+  }
+  // A page of one part waits for the next leader or for the load. With the memory of whole pages,
+  // the listings of a failed leader's tables would block those of all others.
+  ListOptions probe = options;
+  probe.limit = 1;
+  memory.SetSize(0);
+  DEED_CO_RETURN_IF_ERROR(co_await ReservePage(probe, memory, deadline));
+  DEED_CO_RETURN_IF_ERROR(
+      (co_await core_.ListParts(namespace_name, std::move(probe), deadline)).status());
+  memory.SetSize(0);
   DEED_CO_RETURN_IF_ERROR(co_await ReservePage(options, memory, deadline));
   co_return co_await core_.ListParts(std::move(namespace_name), std::move(options), deadline);
 }

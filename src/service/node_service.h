@@ -63,6 +63,9 @@ class NodeService {
   // For memory that depends on no remote client. Thread-safe.
   const std::shared_ptr<MemoryAccount>& account() const { return account_; }
 
+  // See NodeCore::StartLeaving.
+  void StartLeaving();
+
   // Fails the writers, and the commits that wait for unfinished transfers.
   void CloseWriters() { staging_area_->Close(); }
 

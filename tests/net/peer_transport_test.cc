@@ -85,6 +85,33 @@ class PeerTransportTest : public testing::Test {
   size_t finished_count_ = 0;
 };
 
+TEST_F(PeerTransportTest, BothSidesOfAConnectionReportThatTheOtherHasClosedIt) {
+  for (const bool closes_client : {false, true}) {
+    RunTest([&](TaskScope&) -> Task<> {
+      co_await ConnectClientToServer();
+      std::unique_ptr<PeerTransport>& closing_side = closes_client ? client_ : server_;
+      const std::string expected_address = closing_side->GetAddress();
+      std::vector<std::string> addresses;
+      (closes_client ? server_ : client_)->SetCloseObserver([&](const std::string& address) {
+        addresses.push_back(address);
+      });
+      closing_side.reset();
+      co_await WaitUntil(loop_, [&] { return !addresses.empty(); });
+      EXPECT_THAT(addresses, testing::ElementsAre(expected_address));
+    });
+  }
+}
+
+TEST_F(PeerTransportTest, RefusedConnectionIsNotReportedAsClosed) {
+  RunTest([&](TaskScope&) -> Task<> {
+    size_t close_count = 0;
+    client_->SetCloseObserver([&](const std::string&) { ++close_count; });
+    server_.reset();
+    EXPECT_EQ((co_await Call(Cord())).code(), StatusCode::kNotFound);
+    EXPECT_EQ(close_count, 0);
+  });
+}
+
 TEST_F(PeerTransportTest, IoThreadsKeepMessagesIntactWhileTheServerRestarts) {
   const Cord pattern = CreatePattern(size_t{2} << 20);
   RunTest([&](TaskScope& scope) -> Task<> {

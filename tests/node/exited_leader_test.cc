@@ -107,13 +107,13 @@ TEST_F(ExitedLeaderTest, AReadEndsATtlAtTheAddressOfTheExitedLeader) {
   ExpectReadToEndOverdueTtl();
 }
 
-TEST_F(ExitedLeaderTest, ALogWithoutATtlStaysOpen) {
+TEST_F(ExitedLeaderTest, ALogWithoutATtlStaysOpenUntilARead) {
   PutMarkers(0s);
   cluster_.CrashNode(*leader_);
-  cluster_.scheduler().RunFor(10s);
-  EXPECT_EQ(ResolveMarker("a"), StatusCode::kOk);
-  cluster_.scheduler().RunFor(3s);
+  cluster_.scheduler().RunFor(13s);
   EXPECT_EQ(GetSealCount(), 0);
+  EXPECT_EQ(ResolveMarker("a"), StatusCode::kOk);
+  EXPECT_EQ(GetSealCount(), 1);
 }
 
 TEST_F(ExitedLeaderTest, AReadOfAnOverduePartDoesNotSealTheLogOfAPausedLeader) {

@@ -40,6 +40,30 @@ TEST_P(FailoverTest, PeersCommitWithinTwoSecondsOfAKill) {
   EXPECT_EQ(load.failed_count() + other_load.failed_count(), 0);
 }
 
+TEST_P(FailoverTest, SuccessorFencesAKilledLeaderBeforeItHasWalkedTheLog) {
+  const BackgroundLoad load(peer, "shared");
+  WarmUp();
+  const LogId log = leader.core().components().own_log.GetSession()->log();
+  std::vector<std::string> requests;
+  for (sim::SimNode* node : {&peer, &other_peer}) {
+    node->store().SetInterceptor([&](const sim::StoreEvent& event) {
+      if (!event.is_reply && event.key == GetFenceKey(log)) {
+        requests.emplace_back("fence");
+      } else if (!event.is_reply && event.key.starts_with("logs/" + log.ToString() + "/0")) {
+        requests.emplace_back("slot");
+      }
+      return Duration::zero();
+    });
+  }
+  cluster.CrashNode(leader);
+  cluster.scheduler().RunFor(3s);
+  peer.store().SetInterceptor(nullptr);
+  other_peer.store().SetInterceptor(nullptr);
+  ASSERT_THAT(requests, ::testing::Contains("slot"));
+  EXPECT_EQ(requests.front(), "fence");
+  EXPECT_EQ(load.failed_count(), 0);
+}
+
 TEST_P(FailoverTest, LateWriteOfAKilledLeaderCausesNoReleaseRequest) {
   const BackgroundLoad load(peer, "shared");
   WarmUp();
@@ -145,7 +169,7 @@ TEST_P(FailoverTest, BusyLeaderBehindARefusingLinkReleasesWithoutASeal) {
   EXPECT_THAT(Publish(peer, "shared", "before"), IsCommitted());
   cluster.network().SetAllLinks("leader", sim::LinkState::kRefusing);
   EXPECT_THAT(Publish(peer, "shared", "second"), IsCommitted());
-  EXPECT_GT(cluster.GetCounters()["node.release_requests_skipped"], 0);
+  EXPECT_EQ(cluster.GetCounters()["node.releases"], 1);
   EXPECT_EQ(GetSealCount(), 0);
 }
 
@@ -172,6 +196,7 @@ TEST_P(FailoverTest, ShortLinkFailureOfOneWriterMovesNoNamespace) {
   const BackgroundLoad other_load(other_peer, "shared");
   WarmUp();
   cluster.network().SetLink("peer", "leader", sim::LinkState::kDropping);
+  cluster.network().SetLink("peer", "other-peer", sim::LinkState::kDropping);  // The only relay.
   cluster.scheduler().RunFor(1s);
   cluster.network().RestoreLinks();
   cluster.scheduler().RunFor(10s);

@@ -327,6 +327,41 @@ TEST_F(PlacementTest, ViewsJoinAgainAfterAPartitionThatOutlastsTheRecords) {
   }
 }
 
+TEST(StutteringLeaderTest, HandsOverItsShardsWithoutASeal) {
+  sim::Cluster cluster({.latency = kS3Latency});
+  cluster.default_config().tuning.placement.min_tenure = 60min;
+  sim::SimNode& leader = cluster.StartNode("leader");
+  ASSERT_THAT(Publish(leader, "shared", "first"), IsCommitted());
+  const BackgroundLoad load(cluster.StartNode("peer"), "shared");
+  cluster.StartNode("other-peer");
+  cluster.scheduler().RunFor(5s);
+  for (int count = 0; count < 10; ++count) {
+    leader.runtime().Pause();
+    cluster.scheduler().RunFor(250ms);
+    leader.runtime().Resume();
+    cluster.scheduler().RunFor(250ms);
+  }
+  EXPECT_THAT(leader.core().GetStatus().led_namespaces, IsEmpty());
+  EXPECT_EQ(cluster.GetCounters()["node.degradations"], 1);
+  EXPECT_EQ(cluster.GetCounters()["log.seals_created"], 0);
+  EXPECT_EQ(load.failed_count(), 0);
+}
+
+TEST(LeavingServerTest, HandsOverItsShardsWhileItStillServesItsClients) {
+  sim::Cluster cluster({.latency = kS3Latency});
+  cluster.default_config().tuning.placement.min_tenure = 60min;
+  sim::SimNode& leader = cluster.StartNode("leader");
+  cluster.StartNode("peer");
+  const BackgroundLoad load(leader, "table");
+  cluster.scheduler().RunFor(5s);
+  leader.core().StartLeaving();
+  cluster.scheduler().RunFor(2s);
+  EXPECT_THAT(Publish(leader, "new-table", "part"), IsCommitted());
+  EXPECT_THAT(leader.core().GetStatus().led_namespaces, IsEmpty());
+  EXPECT_GT(load.committed_count(), 600);
+  EXPECT_EQ(load.failed_count(), 0);
+}
+
 TEST_F(PlacementTest, NodeWithASlowStorePathIsDegradedUntilThePathRecovers) {
   const BackgroundLoad load(first_, "table");
   cluster_.scheduler().RunFor(5s);

@@ -47,14 +47,6 @@ std::optional<pb::Reply> InterceptRead(const NamespaceState& state, const pb::Re
   return ShardControl(request.namespace_name(), state).InterceptRead(request, state);
 }
 
-// S143: a working leader would have removed such a part. The time of a catalog run may be that of a
-// part that has been removed, which costs only the takeover from a leader that has exited.
-bool HasOverduePart(const ShardId& id, const NamespaceState& state, const WallClocks& clocks) {
-  const uint64_t expiry_time_ms = state.GetMinExpiryTimeMs();
-  return expiry_time_ms != UINT64_MAX && !IsInternalNamespace(id.namespace_name()) &&
-         expiry_time_ms + WallClocks::kMaxLagMs <= clocks.GetLowerBoundMs();
-}
-
 }  // namespace
 
 NamespaceReader::NamespaceReader(PoolAccess& pool, const NodeIdentity& identity,
@@ -240,9 +232,22 @@ Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoi
     if (has_waited) {
       co_return co_await QueryWithoutRoute(request, std::move(failed_route), deadline);
     }
-    co_await directory_.AwaitReplacement(
-        id, std::min(deadline, runtime_.GetTime() + kReplacementTimeout));
+    if (directory_.NeedsReplacement(id)) {
+      co_await AwaitReplacement(id, deadline);
+    }
   }
+}
+
+// It leaves half of the time to a read from the store, in case no takeover can succeed.
+Task<> NamespaceReader::AwaitReplacement(const ShardId& id, TimePoint deadline) {
+  const auto [first, last] =
+      failure_signals_.equal_range(std::string(GetNamespaceOfShard(id.namespace_name())));
+  for (auto entry = first; entry != last; ++entry) {
+    entry->second.NotifyAll();
+  }
+  const TimePoint now = runtime_.GetTime();
+  co_await directory_.AwaitReplacement(id,
+                                       now + std::min((deadline - now) / 2, kReplacementTimeout));
 }
 
 Task<Result<pb::Reply>> NamespaceReader::QueryWithoutRoute(PeerRequest& request, Route failed_route,
@@ -321,16 +326,11 @@ Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
   const ShardId id(request.namespace_name());
   const std::shared_ptr<ReplicaLoader> loader = GetLoader(id);
   DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
-  // The gossip record of the leader, which also starts this takeover, may have reached no server.
-  const auto has_ttl_of_exited_leader = [&] {
-    const std::string& address = loader->binding().value.peer_address();
-    return HasOverduePart(id, loader->state(), pool_.clocks) &&
-           (address == identity_.peer_address || router_.IsRefusing(address));
-  };
-  // A server adopts a namespace that has no leader, so that later reads are fast again.
-  if (identity_.mode == NodeMode::kServer && loader->binding().exists() &&
-      ((loader->IsTermEnded() && !IsUnloaded(loader->binding().value)) ||
-       has_ttl_of_exited_leader())) {
+  // A server adopts a namespace that has no leader, so that later reads are fast again and its TTLs
+  // end (S143). A term with this node's address is that of an earlier process or log.
+  if (const pb::Binding& binding = loader->binding().value;
+      identity_.mode == NodeMode::kServer && loader->binding().exists() && !IsUnloaded(binding) &&
+      (loader->IsTermEnded() || binding.peer_address() == identity_.peer_address)) {
     directory_.EstablishInBackground(id);
   }
   const auto blocks = std::make_shared<BlockSet>(&catalog_reader_.cache());

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "placement/leader_directory.h"
@@ -15,7 +19,8 @@
 namespace deed {
 
 // Linearizable reads of any shard: from this node's memory, through the leader, or from the
-// store when no leader answers. A read never disturbs a leader.
+// store when no leader answers. If the leader's process has exited, a read has its successor take
+// over. It disturbs no other leader.
 class NamespaceReader {
  public:
   NamespaceReader(PoolAccess& pool, const NodeIdentity& identity, const RoutingTuning& tuning,
@@ -24,6 +29,16 @@ class NamespaceReader {
 
   // Answers a resolve, list, cut or find_operation_id request. A FAILED reply becomes the error.
   Task<Result<pb::Reply>> Query(pb::Request request, TimePoint deadline);
+
+  // Returns the result of `read`. Cancels it and returns nullopt as soon as any read of
+  // `namespace_name` starts to wait for the replacement of a leader.
+  template <typename T>
+  Task<std::optional<T>> RunUntilLeaderFails(std::string namespace_name, Task<T> read) {
+    const auto entry = failure_signals_.emplace(
+        std::piecewise_construct, std::tuple(std::move(namespace_name)), std::tuple());
+    const absl::Cleanup erase_entry = [&] { failure_signals_.erase(entry); };
+    co_return co_await entry->second.RunUntilNotified(std::move(read));
+  }
 
   // Returns false if the namespace has never had a leader, and so no part.
   Task<Result<bool>> HasBinding(std::string namespace_name, TimePoint deadline);
@@ -75,6 +90,7 @@ class NamespaceReader {
   // Repeats QueryOnce until the reserved memory covers the part.
   Task<Result<pb::Reply>> ResolveWithinBudget(PeerRequest& request, TimePoint deadline);
   Task<Result<pb::Reply>> QueryOnce(PeerRequest& request, TimePoint deadline);
+  Task<> AwaitReplacement(const ShardId& id, TimePoint deadline);
   Task<Result<pb::Reply>> QueryWithoutRoute(PeerRequest& request, Route failed_route,
                                             TimePoint deadline);
   bool IsStoreReadDue(const ShardId& id, uint64_t term);
@@ -100,6 +116,7 @@ class NamespaceReader {
   ResolveBudget resolve_budget_;
   std::map<ShardId, CachedLoader> loaders_;
   std::map<ShardId, Outage> outages_;
+  std::multimap<std::string, Condition> failure_signals_;  // By namespace.
   TaskScope evictor_;
 };
 
