@@ -58,7 +58,15 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "import.pml": [[]],
     "restore_progress.pml": [["SCENARIO_UNDO"], ["SCENARIO_STATES"]],
     "repeated_segments.pml": [[]],
-    "restored_writer.pml": [[]],
+    "restored_writer.pml": [["SCENARIO_ORDERED"], ["SCENARIO_TOMBSTONES"]],
+    "commit_confirmation.pml": [
+        [f"SCENARIO_{name}"]
+        for names in (
+            ("TOMBSTONES", "DATE", "CLOCK", "WITNESS", "REREAD"),  # With another run of the writer.
+            ("REVOCATION", "DELAY", "FENCE"),  # With an unsafe store.
+        )
+        for name in names
+    ],
     "lost_end.pml": [[]],
     "unsafe_store.pml": [[]],
     "zonal_abandonment.pml": [[]],

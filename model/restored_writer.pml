@@ -14,6 +14,8 @@
  * the restore; without that assumption no protocol can accept any one of several writes. The
  * collector deletes slots below the floor at any time, and all segments once the log is sealed. No
  * step depends on time, so pauses of the machine are covered.
+ * Scenarios: in ORDERED the head is read last. In TOMBSTONES it is read in any order with the slots and
+ * the writes, no witness helps, and the collector overwrites the tail of a sealed log.
  */
 #define SEGMENT_COUNT 3
 #define DISTANCE 2
@@ -56,12 +58,12 @@ bool is_empty_for_read[SLOT_COUNT], is_head_own_for_read;
 /* The head is read after all other observations, which is in the step that draws the conclusion. */
 #if defined(MUTANT_HEAD_NOT_READ)
 #define is_confirmed(slot) true
-#elif defined(MUTANT_HEAD_READ_PRECEDES_WRITE)
+#elif defined(MUTANT_HEAD_READ_PRECEDES_WRITE) || defined(SCENARIO_TOMBSTONES)
 #define is_confirmed(slot) (head_mark > slot + 1)
 #else
 #define is_confirmed(slot) is_head_own
 #endif
-#ifdef MUTANT_HEAD_READ_PRECEDES_SLOT_READS
+#if defined(MUTANT_HEAD_READ_PRECEDES_SLOT_READS) || defined(SCENARIO_TOMBSTONES)
 #define is_read_confirmed is_head_own_for_read
 #else
 #define is_read_confirmed is_head_own
@@ -92,8 +94,16 @@ bool is_empty_for_read[SLOT_COUNT], is_head_own_for_read;
 #define check(slot) \
     :: d_step { life == SECOND && slots[slot] == EMPTY -> \
                 empty_mark[slot] = closed_count + 1; is_empty_for_read[slot] = has_read }
+#if defined(MUTANT_TOMBSTONES_ARE_OMITTED)
+#define needs_tombstone(slot) false
+#elif defined(SCENARIO_TOMBSTONES)
+#define needs_tombstone(slot) (slot >= floor)
+#else
+#define needs_tombstone(slot) false
+#endif
 #define collect(slot) \
-    :: d_step { (slot < floor || is_sealed) && slots[slot] == FIRST -> slots[slot] = EMPTY }
+    :: d_step { (slot < floor || is_sealed) && slots[slot] == FIRST -> \
+                slots[slot] = (needs_tombstone(slot) -> SEAL : EMPTY) }
 
 active proctype run_writer() {
     byte slot;

@@ -39,6 +39,7 @@ struct LogModel {
   std::set<uint64_t> copied_slots;
   std::vector<pb::Segment> unfinished_record;
   pb::Head head;
+  uint64_t tail_position = UINT64_MAX;  // The floor of a fenced head that names a witness.
   // For each checkpoint, the numbers of the checkpoints that a reader of it needs.
   std::map<uint64_t, std::set<uint64_t>> required_checkpoints;
   // For each checkpoint that the head has not named, the namespaces and terms of its snapshots.

@@ -88,6 +88,9 @@ Task<Result<VersionToken>> ModelStore::Put(PutRequest request, TimePoint deadlin
   }
   VersionToken token{put.object.etag};
   DEED_CO_RETURN_IF_ERROR((co_await Send(std::move(put), deadline)).status());
+  if (request.store_time_ms != nullptr) {
+    *request.store_time_ms = server_.GetWallTimeMs();
+  }
   co_return token;
 }
 
@@ -158,8 +161,10 @@ Task<Result<StoreReply>> ModelStore::Send(StoreRequest request, TimePoint deadli
     }
     has_reply = co_await future.Wait(timeout_time);
   }
-  const Status status =
-      ConvertOutcome(has_reply ? future.Get().outcome : StoreOutcome::kNoReply, method);
+  Status status = ConvertOutcome(has_reply ? future.Get().outcome : StoreOutcome::kNoReply, method);
+  if (status.code() == StatusCode::kMissingObject) {
+    status = AddStoreTime(status, server_.GetWallTimeMs());
+  }
   if (!status.ok()) {
     co_return AddContext(status, fmt::format("{} {}", kStoreMethodNames[std::to_underlying(method)],
                                              QuoteText(key)));

@@ -112,6 +112,9 @@ struct NodeOptions {
   // them and the standard bucket. If false, two zonal buckets suffice. That is cheaper, and faster
   // while one is down, but two faults can then lose commits. See docs/zonal-logs.md.
   bool allows_zonal_fallback = true;
+  // If true, another server confirms the node's commits and reads. If false, a second request to
+  // the store does, which takes longer but tolerates more faults at once. See docs/protocol.md.
+  bool uses_commit_witness = true;
   // If set, the blocks that the node reads and writes are also cached in this directory, across
   // restarts. One node at a time uses it. See docs/operations.md.
   std::string cache_directory = {};

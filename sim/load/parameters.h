@@ -68,6 +68,7 @@ struct Parameters {
   StoreModelOptions store{.latency = kS3Latency};
   double store_mib_per_second = 0;
   bool has_zonal_logs = false;
+  bool uses_commit_witness = true;
   bool allows_zonal_fallback = true;
   int zonal_flush_wait_ms = static_cast<int>(LogOptions().zonal_flush_wait / 1ms);
   CollectorOptions collector;

@@ -19,7 +19,7 @@ Result<std::optional<AttemptOutcome>> ClassifyReadBack(const Attempt& attempt,
       object.object_size == body.size() &&
       object.body.EndsWith(body.Subcord(body.size() - kTrailerBytes, kTrailerBytes));
   if (trailer.attempt_id == attempt.id && has_own_body) {
-    return Verdict(Committed{object.token});
+    return Verdict(Committed{.token = object.token, .store_time_ms = object.store_time_ms});
   }
   if (attempt.revision == 0) {
     return Verdict(Conflict{});

@@ -42,6 +42,8 @@ struct Committed {
   // The attempt was sent once, and that request was answered. So this process has no copy in
   // transit.
   bool is_only_copy = false;
+  // The store's clock in the proving reply. That of a PUT is known only if its request asks for it.
+  std::optional<uint64_t> store_time_ms = std::nullopt;
 };
 
 // Proven by a read that shows another attempt in this attempt's place (S3).

@@ -246,6 +246,7 @@ Task<Result<ObjectMetadata>> ReadMetadata(PoolAccess& pool, std::string key, Req
       object.token = std::move(reply.token);
       object.payload_size = reply.object_size - required_bytes;
       object.modified_time_ms = reply.modified_time_ms;
+      object.store_time_ms = reply.store_time_ms;
       co_return object;
     }
     if (admit) {

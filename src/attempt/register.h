@@ -23,6 +23,7 @@ struct StoredRevision {
   // Unset for a missing object, and for a revision that is known to be replaced (S1).
   std::optional<VersionToken> token;
   uint16_t format_version = 0;
+  std::optional<uint64_t> store_time_ms = std::nullopt;  // Of the read that has returned it.
 };
 
 // Fails with kCorrupt if the object is missing although this process has seen it (S26). Stops the

@@ -224,7 +224,10 @@ class Resolution {
     RecordRequestLatency(start_time);
     if (reply.ok()) {
       runtime_.Count<"attempt.committed_by_reply">();
-      Finish(Committed{.token = *std::move(reply), .is_only_copy = transmission_count_ == 1});
+      const auto& store_time_ms = attempt_.request.store_time_ms;
+      Finish(Committed{.token = *std::move(reply),
+                       .is_only_copy = transmission_count_ == 1,
+                       .store_time_ms = store_time_ms ? *store_time_ms : std::nullopt});
       co_return;
     }
     const bool is_rejected =

@@ -58,6 +58,9 @@ void NodeSettings::AddOptions(CLI::App& command) {
                        "Time for which a split namespace must be quiet before it is joined"),
       command.add_flag("--zonal-fallback", allows_zonal_fallback,
                        "On by default; with =false, two lost zonal buckets can lose commits"),
+      command.add_flag(
+          "--commit-witness", uses_commit_witness,
+          "On by default; with =false, each commit and read waits for a second request"),
       AddSecondsOption(command, "--slow-request-threshold", slow_request_threshold,
                        "Requests that take longer are logged; 0 logs none"),
       AddSecondsOption(command, "--shutdown-delay", shutdown_delay,

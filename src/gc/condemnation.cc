@@ -21,10 +21,13 @@ Verdict JudgeGarbage(const ObjectId& object, const IndexValue& sum, bool may_con
 
 }  // namespace
 
-std::set<uint64_t> GetSealSlots(const pb::Head& head) {
-  std::set<uint64_t> slots(head.extra_seals().begin(), head.extra_seals().end());
-  slots.insert(head.floor());
-  return slots;
+RetiredLog DescribeRetiredLog(const pb::Head& head) {
+  RetiredLog log{.seal_slots = {head.extra_seals().begin(), head.extra_seals().end()}};
+  log.seal_slots.insert(head.floor());
+  if (head.has_tail_position()) {
+    log.tail_position = head.tail_position();
+  }
+  return log;
 }
 
 bool IsEligible(const ObjectId& object, Epoch round, const pb::IndexRoot& parent,
@@ -34,8 +37,8 @@ bool IsEligible(const ObjectId& object, Epoch round, const pb::IndexRoot& parent
   }
   const bool is_segment = object.kind() == ObjectId::Kind::kSegment;
   if (const auto retired = retired_logs.find(object.GetLog()); retired != retired_logs.end()) {
-    return !is_segment ||
-           !retired->second.contains(object.GetNumber());  // S6: a seal is never deleted.
+    // S6: a seal is never deleted.
+    return !is_segment || !retired->second.seal_slots.contains(object.GetNumber());
   }
   // The position of a cut is at most the floor of its log.
   const pb::LogCut* cut = FindLogCut(parent, object.GetLog());

@@ -11,11 +11,13 @@
 
 namespace deed {
 
-// The slots of the seals of retired logs.
-using RetiredLogs = std::map<LogId, std::set<uint64_t>>;
+struct RetiredLog {
+  std::set<uint64_t> seal_slots;        // The first is the end of the log.
+  uint64_t tail_position = UINT64_MAX;  // See pb::Head.
+};
+using RetiredLogs = std::map<LogId, RetiredLog>;
 
-// Returns the entry of RetiredLogs for a retired head.
-std::set<uint64_t> GetSealSlots(const pb::Head& head);
+RetiredLog DescribeRetiredLog(const pb::Head& head);
 
 struct RoundRules {
   IndexRootPointer parent;

@@ -17,7 +17,7 @@ Task<Status> ReadRetirement(ActorContext& actor, LogId log, TimePoint deadline) 
   const Result<Revision<pb::Head>> head =
       co_await ReadRegister<pb::Head>(actor.pool, GetHeadKey(log), deadline);
   if (head.ok() && head->value.state() == pb::Head::RETIRED) {
-    actor.retired_logs[log] = GetSealSlots(head->value);
+    actor.retired_logs[log] = DescribeRetiredLog(head->value);
   }
   co_return head.code() == StatusCode::kCorrupt ? Status() : head.status();
 }

@@ -77,6 +77,9 @@ struct LogOptions {
   // The bytes that the request for one more section is worth when a state is loaded.
   uint64_t section_cost_bytes = uint64_t{128} << 10;
 
+  // See NodeOptions::uses_commit_witness.
+  bool uses_commit_witness = true;
+
   // How soon a writer notices a fence or a release request.
   Duration busy_head_poll_interval = 200ms;
   Duration idle_head_poll_interval = 2500ms;

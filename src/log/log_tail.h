@@ -11,6 +11,7 @@
 #include "attempt/pool_access.h"
 #include "format/collector.pb.h"
 #include "format/control.pb.h"
+#include "log/log_fence.h"
 #include "log/segment.h"
 #include "runtime/coalescer.h"
 
@@ -32,9 +33,6 @@ struct LogView {
   std::vector<uint64_t> empty_slots;  // Those that a sealer has yet to fill.
   std::set<uint64_t> copied_slots;    // Their segments were read from copies.
 };
-
-// Moves the head to FENCED if it is open, and returns it (S7).
-Task<Result<pb::Head>> FenceHead(PoolAccess& pool, LogId log, TimePoint deadline);
 
 // Follows one log. Concurrent callers share the reads, and a refresh reads only new slots. The
 // reads continue after the deadlines of their callers, while they make progress.
@@ -71,6 +69,10 @@ class LogTail {
   // `check`, and may raise the acknowledged position, below which no seal is created (S134).
   Task<Result<std::shared_ptr<const LogView>>> Seal(TimePoint deadline, SealCheck check = nullptr,
                                                     SealCheck witness_query = nullptr);
+
+  // Records that this process is the writer, and has ended the log. A seal then needs no
+  // revocation.
+  void RecordStoppedWriter() { is_writer_stopped_ = true; }
 
   // Returns true if `view` is sealed, and no position that this node has heard contradicts it.
   bool HasFinalView() const;
@@ -122,6 +124,7 @@ class LogTail {
   std::shared_ptr<const pb::Checkpoint> checkpoint_ = std::make_shared<pb::Checkpoint>();
   std::vector<SegmentPointer> segments_;
   bool has_head_ = false;
+  bool is_writer_stopped_ = false;
   bool has_refresh_request_ = false;  // A caller of Refresh waits for the next walk.
   bool has_poll_request_ = false;     // So does a caller of Refresh or PollView.
   uint64_t requested_position_ = 0;   // The greatest argument of ReadUpTo.

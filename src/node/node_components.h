@@ -41,6 +41,10 @@ struct NodeComponents {
     return session == nullptr ? std::nullopt : std::optional(session->log());
   }
 
+  std::vector<std::string> ListSuccessors() const {
+    return placement_service.members.RankSuccessors(identity.peer_address, ShardId(""));
+  }
+
   PoolAccess& pool;
   PeerTransport* const transport;
   const pb::Pool settings;
@@ -60,6 +64,7 @@ struct NodeComponents {
   PeerVerifier verifier{pool, identity, settings.member_shard_count()};
   PeerClient peers{pool, identity, tuning.peer, verifier, transport};
   WitnessQuery witnesses{pool, identity, settings.member_shard_count(), peers};
+  WitnessService commit_witness{pool, identity, peers, [this] { return ListSuccessors(); }};
   ShardMapCache shard_maps = {};
   AdmissionController admission{pool, tuning.admission, options.buffer_limit_bytes,
                                 std::bind_front(&ShardMapCache::HasSeveralShards, &shard_maps)};
@@ -75,11 +80,11 @@ struct NodeComponents {
                                        own_log, references, receipts};
 
   PlacementPolicy placement{tuning.placement, identity.process_id};
-  PlacementService placement_service{pool,     settings.member_shard_count(),
-                                     identity, placement,
-                                     own_log,  peers,
-                                     tails,    conditions,
-                                     witnesses};
+  PlacementService placement_service{pool,      settings.member_shard_count(),
+                                     identity,  placement,
+                                     own_log,   peers,
+                                     tails,     conditions,
+                                     witnesses, commit_witness};
   LeaderDirectory& directory = placement_service.directory;
   Fleet fleet{pool, settings, identity, peers};
   RequestStatistics request_statistics{runtime};

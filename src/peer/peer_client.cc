@@ -166,9 +166,10 @@ Task<Result<pb::Reply>> PeerClient::SendVerified(PeerPointer peer, PeerRequest& 
   for (bool has_verified = false;;) {
     const bool is_greeting = peer->verified_process_id == 0;
     request.message.set_callee_process_id(peer->verified_process_id);
+    // The calls to a commit witness all take one path, and would outweigh the other samples.
     Result<pb::Reply> reply = co_await Send(
         peer, is_greeting ? EncodeGreeting(request.message.caller()) : EncodePeerRequest(request),
-        deadline);
+        deadline, /*samples_link=*/!request.message.has_witness_call());
     if (!reply.ok() || reply->code() == pb::Reply::FAILED) {
       co_return reply;
     }
@@ -200,7 +201,8 @@ Task<Status> PeerClient::VerifyCallee(const Peer& peer, const pb::Process& calle
   co_return Status();
 }
 
-Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoint deadline) {
+Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoint deadline,
+                                         bool samples_link) {
   const size_t request_bytes = request.size();
   runtime_.Count<"peer.sent_bytes">(request_bytes);
   CountTransfer(*peer, request_bytes);
@@ -228,7 +230,7 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   const Duration transit = std::min<Duration>(
       now - start_time - reply.service_time_us() * Duration(1us), GetMaxPingWait());
   // A handshake takes several round trips, so it shows only a long queue.
-  if (!pauses_.WasPausedSince(start_time) &&
+  if (samples_link && !pauses_.WasPausedSince(start_time) &&
       (was_connected || transit > tuning_.ping_timeout / 2)) {
     pool_.controller->link().RecordCall(now, peer->path, transit, request_bytes + bytes->size());
   }

@@ -113,7 +113,8 @@ class PeerClient {
   PeerPointer GetPeer(const std::string& address);
   Task<Result<pb::Reply>> SendVerified(PeerPointer peer, PeerRequest& request, TimePoint deadline);
   Task<Status> VerifyCallee(const Peer& peer, const pb::Process& callee, TimePoint deadline);
-  Task<Result<pb::Reply>> Send(PeerPointer peer, Cord request, TimePoint deadline);
+  Task<Result<pb::Reply>> Send(PeerPointer peer, Cord request, TimePoint deadline,
+                               bool samples_link = true);
   // Returns the serialized reply, like PeerTransport::Call.
   Task<Result<Cord>> CallThroughRelay(std::string relay_address, std::string address, Cord request,
                                       TimePoint deadline);

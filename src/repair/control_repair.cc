@@ -29,6 +29,9 @@ Task<Result<pb::Head>> RebuildHead(RepairContext& context, LogId id, const Surve
   pb::Head head;
   head.set_state(pb::Head::FENCED);
   head.set_has_writer(true);
+  if (GetZonalSetNumber(id) == 0) {
+    head.mutable_witness();  // The lost head may have named one (S202, S203).
+  }
   head.set_checkpoint_number(cut.checkpoint_number());
   head.set_floor(cut.position());
   const bool is_cut_final =
@@ -108,6 +111,9 @@ Task<Status> RestoreRetiredHead(RepairContext& context, LogId id, SurveyedLog& l
   log.head.set_state(pb::Head::RETIRED);
   log.head.set_has_writer(true);
   log.head.set_floor(end.seal_position());
+  if (GetZonalSetNumber(id) == 0) {
+    log.head.set_tail_position(0);  // The last floor is unknown (S203).
+  }
   *log.head.mutable_extra_seals() = end.extra_seals();
   if (!log.checkpoint_numbers.empty()) {
     log.head.set_checkpoint_number(*log.checkpoint_numbers.rbegin());

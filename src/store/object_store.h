@@ -42,6 +42,8 @@ struct PutRequest {
   std::shared_ptr<TransferProgress> progress = nullptr;
   // If set, src/attempt adds the `progress` of each transmission to it.
   std::shared_ptr<UploadProgress> upload_progress = nullptr;
+  // If set, a success reply stores its time in it. See GetReply::store_time_ms.
+  std::shared_ptr<std::optional<uint64_t>> store_time_ms = nullptr;
 };
 
 // `length` is positive. A range that extends past the object is shortened.

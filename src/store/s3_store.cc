@@ -87,8 +87,15 @@ class S3Store final : public ObjectStore {
     } else if (RequiresMd5()) {
       content_md5 = ComputeContentMd5(request.body);
     }
+    const auto parse = [this, store_time_ms = request.store_time_ms](const HttpResponse& response) {
+      Result<VersionToken> token = ParsePutResponse(response);
+      if (token.ok() && store_time_ms != nullptr) {
+        *store_time_ms = GetStoreTimeMs(response);
+      }
+      return token;
+    };
     co_return co_await Execute(BuildPut(std::move(request), std::move(content_md5)), deadline,
-                               ParsePutResponse);
+                               parse);
   }
 
   Task<Result<bool>> RejectsWrongChecksum(BodyChecksum checksum, std::string key,
@@ -254,6 +261,8 @@ class S3Store final : public ObjectStore {
                        reply->store_time_ms = store_time_ms;
                        reply->headers = std::move(headers);
                        reply->modified_time_ms = modified_time_ms;
+                     } else if (reply.code() == StatusCode::kMissingObject) {
+                       return AddStoreTime(reply.status(), store_time_ms);
                      }
                      return reply;
                    });

@@ -1,8 +1,10 @@
 // The typed detail of the errors that an ObjectStore returns.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "deed/status.h"
 
@@ -25,12 +27,26 @@ struct StoreError {
   std::string code;
   std::string message;
   std::string request_id;
+  std::optional<uint64_t> store_time_ms = std::nullopt;  // Of a missing object; see GetReply.
 };
 
 // Returns nullopt for success, and for an error that no store request caused.
 inline std::optional<StoreErrorKind> GetStoreErrorKind(const Status& status) {
   const auto* error = status.GetDetail<StoreError>();
   return error == nullptr ? std::nullopt : std::optional(error->kind);
+}
+
+// Returns `status`, which has a StoreError, with the store's clock in its reply.
+inline Status AddStoreTime(const Status& status, std::optional<uint64_t> store_time_ms) {
+  StoreError error = *status.GetDetail<StoreError>();
+  error.store_time_ms = store_time_ms;
+  return status.WithDetail(std::move(error));
+}
+
+// Returns the store's clock in the reply that has caused a kMissingObject, if it is known.
+inline std::optional<uint64_t> GetStoreTimeMs(const Status& status) {
+  const auto* error = status.GetDetail<StoreError>();
+  return error == nullptr ? std::nullopt : error->store_time_ms;
 }
 
 // Returns true if an immediate retransmission would be rejected too.

@@ -3,6 +3,7 @@
 #include <deque>
 #include <numbers>
 
+#include "log/commit_witness.h"
 #include "tests/gc/collector_fixture.h"
 
 namespace deed {
@@ -139,9 +140,10 @@ class ChurnTest : public CollectorFixture {
     ChurnResult result;
     for (int index = 0; index < kSampleCount; ++index) {
       RunFor(duration / 4 / kSampleCount);
-      result.stored_ratio +=
-          static_cast<double>(cluster_.server().GetCounters().stored_bytes) /
-          static_cast<double>(load.GetLiveAndRetainedBytes(collector.retention)) / kSampleCount;
+      result.stored_ratio += static_cast<double>(cluster_.server().GetCounters().stored_bytes) /
+                             static_cast<double>(load.GetLiveAndRetainedBytes(
+                                 std::max<Duration>(collector.retention, kMinDeletionDelay))) /
+                             kSampleCount;
     }
     const auto per_part = [&](const char* counter) {
       return static_cast<double>(GetCounter(counter)) /

@@ -33,7 +33,8 @@ class CondemnationTest : public testing::Test {
 
   const ObjectId old_blob_ = ObjectId::ForBlob({}, 8);
   const std::shared_ptr<pb::IndexRoot> parent_ = std::make_shared<pb::IndexRoot>();
-  RoundRules rules_{.parent = parent_, .is_complete = true, .retired_logs = {{kRetiredLog, {7}}}};
+  RoundRules rules_{
+      .parent = parent_, .is_complete = true, .retired_logs = {{kRetiredLog, {.seal_slots = {7}}}}};
 };
 
 TEST_F(CondemnationTest, RequiresACandidateOfTheParent) {

@@ -163,7 +163,10 @@ TEST_F(ReclamationTest, SweepRemovesWhatLatePutsRecreateDespiteIncompleteListing
     bodies[key] = objects().Get(key)->body;
   }
   RunRounds(node, 4);
-  std::erase_if(bodies, [&](const auto& entry) { return objects().Contains(entry.first); });
+  // The next test covers the keys of probes, which have a lifetime.
+  std::erase_if(bodies, [&](const auto& entry) {
+    return objects().Contains(entry.first) || entry.first.starts_with("probe/");
+  });
   ASSERT_GE(bodies.size(), 4);
   for (const auto& [key, body] : bodies) {
     ASSERT_TRUE(objects().Overwrite(key, body).ok());

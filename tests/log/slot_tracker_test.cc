@@ -9,41 +9,43 @@ namespace {
 
 using testing::ElementsAre;
 
+constexpr TimePoint kTime;
+
 class SlotTrackerTest : public testing::Test {
  protected:
   // Slot 0 is in effect. Slot 1 is open, and slots 2 and 3 are its carriers.
   void SetUp() override {
     tracker_.CloseSlot(/*is_continued=*/false, /*next_repeat_distance=*/2);
     tracker_.RecordProof(0);
-    tracker_.Advance();
+    tracker_.Advance(kTime);
     tracker_.EndRound(StartRoundWithOpenHead(), /*has_failed=*/false);
     ASSERT_EQ(tracker_.effective_position(), 1);
   }
 
   void RecordOpenLog(const SlotTracker::Round& round) {
-    tracker_.RecordOpenHead(round.number, TimePoint());
+    tracker_.confirmations().RecordOpenHead(round.number, kTime, std::nullopt);
     if (round.reads_fence) {
-      tracker_.RecordAbsentFence(round.number);
+      tracker_.confirmations().RecordAbsentFence(round.number, kTime);
     }
   }
 
   SlotTracker::Round StartRoundWithOpenHead() {
-    SlotTracker::Round round = tracker_.StartRound();
+    SlotTracker::Round round = tracker_.StartRound(kTime);
     RecordOpenLog(round);
-    tracker_.Advance();
+    tracker_.Advance(kTime);
     return round;
   }
 
   void RecordEmptySlot(const SlotTracker::Round& round, uint64_t sequence) {
     tracker_.RecordEmptySlot(round.number, sequence);
-    tracker_.Advance();
+    tracker_.Advance(kTime);
   }
 
   // Answers a round that reads only the head.
   void ConfirmConclusions() {
-    const SlotTracker::Round round = tracker_.StartRound(/*serves_reads=*/false);
+    const SlotTracker::Round round = tracker_.StartRound(kTime, /*serves_reads=*/false);
     RecordOpenLog(round);
-    tracker_.Advance();
+    tracker_.Advance(kTime);
   }
 
   SlotTracker tracker_;
@@ -51,7 +53,7 @@ class SlotTrackerTest : public testing::Test {
 
 TEST_F(SlotTrackerTest, ProofCombinesTheRepliesOfLaterRounds) {
   const SlotTracker::RoundNumber required_round = tracker_.RequireReadProof();
-  const SlotTracker::Round first = tracker_.StartRound();
+  const SlotTracker::Round first = tracker_.StartRound(kTime);
   tracker_.RequireReadProof();
   ASSERT_TRUE(tracker_.HasNewRead());
   const SlotTracker::Round second = StartRoundWithOpenHead();
@@ -109,13 +111,13 @@ TEST_F(SlotTrackerTest, SegmentNeedsAHeadReadThatWasSentAfterItsProof) {
   for (const uint64_t sequence : round.slots) {
     RecordEmptySlot(round, sequence);
   }
-  const SlotTracker::Round earlier_round = tracker_.StartRound();
+  const SlotTracker::Round earlier_round = tracker_.StartRound(kTime);
   tracker_.RecordProof(1);
-  tracker_.Advance();
+  tracker_.Advance(kTime);
   RecordOpenLog(earlier_round);
-  tracker_.Advance();
+  tracker_.Advance(kTime);
   EXPECT_EQ(tracker_.effective_position(), 1);
-  EXPECT_TRUE(tracker_.HasUnconfirmedSegment());
+  EXPECT_LE(tracker_.confirmations().GetSegmentFallbackTime(), kTime);
   ConfirmConclusions();
   EXPECT_EQ(tracker_.effective_position(), 2);
 }
@@ -127,7 +129,7 @@ TEST_F(SlotTrackerTest, ReadNeedsAHeadReadThatWasSentAfterItsSlotsWereEmpty) {
     RecordEmptySlot(round, sequence);
   }
   EXPECT_LT(tracker_.proven_read_round(), required_round);
-  EXPECT_TRUE(tracker_.HasUnconfirmedRead());
+  EXPECT_LE(tracker_.confirmations().GetReadFallbackTime(), kTime);
   ConfirmConclusions();
   EXPECT_GE(tracker_.proven_read_round(), required_round);
 }
