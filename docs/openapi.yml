@@ -1018,6 +1018,7 @@ components:
         skipped_part_count: {type: integer, format: int64}
         copied_part_count: {type: integer, format: int64}
         copied_bytes: {type: integer, format: int64}
+        state_time_ms: {type: integer, format: int64}
         expiry_time_ms: {type: integer, format: int64}
         truncated: {type: boolean}
         next_start_after: {type: string}

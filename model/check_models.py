@@ -34,6 +34,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "unloading.pml": [[]],
     "shard_commit.pml": [[]],
     "combined_prepare.pml": [[]],
+    "timestamps.pml": [[f"SCENARIO_{name}"] for name in ("LABEL", "STATE", "TTL")],
     "lock_queue.pml": [[]],
     "shard_cut.pml": [[]],
     "follower.pml": [[]],

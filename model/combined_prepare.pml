@@ -1,17 +1,16 @@
 /*
  * A try removes a stated version of one name. Its home chooses the time first, and the shard of
- * that name locks it and logs the intent in one step. Other transactions replace and require the
- * name, the network repeats the request, and the shard changes its leader.
+ * that name locks it and logs the intent in one step. Other transactions replace the name, and
+ * the network repeats the request.
  *
  * Properties:
  *   - The try removes only the stated version, and at most once (S168).
- *   - Its time is later than that of each transaction that has bound or required the version (S169).
+ *   - Its commit time is at least that of the version (S260).
  *
- * Bounds: 1 try, 1 repetition of its request, 3 other transactions, 1 change of the leader.
+ * Bounds: 1 try, 1 repetition of its request, 3 other transactions.
  *
  * Abstractions:
  *   - Records take effect at once, and resolutions follow shard_commit.pml.
- *   - All nodes have one clock. Times that rest on different clocks need S91.
  *   - A version is the number of bindings of the name, and 0 is an absent name.
  */
 
@@ -21,8 +20,6 @@ byte clock = 1;
 byte version = 1;
 byte binding_count = 1;
 byte commit_time;
-byte condition_time; /* in the memory of the leader */
-byte last_use_time;  /* of the bound version */
 bit has_intent;
 
 byte try_time;
@@ -37,11 +34,9 @@ bit is_applied;
 #endif
 
 #ifdef MUTANT_TIME_PRECEDES_BINDING
-#define IS_LATER (try_time > condition_time)
-#elif defined(MUTANT_TIME_PRECEDES_CONDITION)
-#define IS_LATER (try_time > commit_time)
+#define IS_LATER true
 #else
-#define IS_LATER (try_time > commit_time && try_time > condition_time)
+#define IS_LATER (try_time >= commit_time)
 #endif
 
 inline lock_and_prepare(succeeds) {
@@ -54,9 +49,9 @@ inline resolve() {
     if
     :: has_intent && is_decided ->
         assert(version == STATED_VERSION && !is_applied);
-        assert(try_time > last_use_time);
-#ifdef REACH_APPLIED_AFTER_CONDITION
-        assert(last_use_time == commit_time);
+        assert(try_time >= commit_time);
+#ifdef REACH_APPLIED
+        assert(false);
 #endif
         is_applied = 1;
         version = 0
@@ -89,17 +84,6 @@ active [3] proctype run_other_transaction() {
     atomic {
         !has_intent ->
         clock++;
-        if
-        :: binding_count++; version = binding_count; commit_time = clock; last_use_time = clock
-        :: version != 0 -> condition_time = clock; last_use_time = clock
-        fi
+        binding_count++; version = binding_count; commit_time = clock
     }
-}
-
-active proctype change_leader() {
-#ifdef MUTANT_SUCCESSOR_FORGETS_CONDITIONS
-    condition_time = 0
-#else
-    condition_time = clock
-#endif
 }

@@ -216,7 +216,7 @@ active [3] proctype bind_in_two_keys() {
  * while that version exists (S143).
  *
  * Bounds: 1 name; 2 renewals; 6 clock ticks. One of the two clocks may be ahead by any amount.
- * Commit times are exact, so the model omits the early expiry after a change of the leader.
+ * The start of a TTL is exact. timestamps.pml checks how a leader bounds it.
  */
 #define TTL 2
 #define MAX_TIME 6

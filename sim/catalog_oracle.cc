@@ -6,6 +6,7 @@
 
 #include "catalog/internal_parts.h"
 #include "catalog/shard_map.h"
+#include "catalog/timeline.h"
 #include "catalog/version.h"
 #include "format/shard_name.h"
 #include "log/segment.h"
@@ -90,8 +91,13 @@ void CatalogOracle::ApplyListedChange(const pb::Change& change, const pb::Slot& 
 void CatalogOracle::ApplyToNamespace(const pb::Change& change, const pb::Slot& slot) {
   const std::string& name = change.namespace_name();
   NamespaceModel& model = namespaces_[name];
+  const auto check_time = [&](const pb::Part& part, uint64_t time_ms) {
+    const uint64_t previous_ms = std::exchange(model.commit_times_ms[part.name()], time_ms);
+    reporter_.Check(time_ms >= previous_ms, "S260: the commit time of {}/{} falls from {} to {}",
+                    name, part.name(), previous_ms, time_ms);
+  };
   for (const pb::Part& part : change.removed()) {
-    model.lifetimes_ms[FormatVersion(part.version())].second = change.time_ms();
+    check_time(part, GetCommitTimeMs(change));
     const auto node = model.parts.extract(part.name());
     reporter_.Check(node && FormatVersion(node.mapped().version()) == FormatVersion(part.version()),
                     "promise 2: a shard removes {}/{}, which has another version", name,
@@ -100,7 +106,7 @@ void CatalogOracle::ApplyToNamespace(const pb::Change& change, const pb::Slot& s
   for (const pb::Part& part : change.added()) {
     reporter_.Check(model.parts.emplace(part.name(), part).second,
                     "promise 2: a shard binds {}/{}, which is bound", name, part.name());
-    model.lifetimes_ms[FormatVersion(part.version())] = {part.commit_time_ms(), UINT64_MAX};
+    check_time(part, part.commit_time_ms());
     model.manifest_ids[FormatVersion(part.version())] = part.content().manifest_id();
     reporter_.Check(model.version_indexes.insert(part.version().index()).second,
                     "promise 2: {} reuses the index of version {}", name,

@@ -9,12 +9,12 @@
 #include <vector>
 
 #include "catalog/version.h"
-#include "leader/clock_offset.h"
 #include "node/pool_views.h"
 #include "runtime/combinators.h"
 #include "service/restore.h"
 #include "sim/checked_reader.h"
 #include "sim/restore_race.h"
+#include "sim/selected_state_check.h"
 
 namespace deed::sim {
 namespace {
@@ -39,32 +39,6 @@ size_t CountUnreferenced(CatalogOracle& catalog, const std::string& namespace_na
   });
 }
 
-// Returns false if a commit up to `time_ms` was created after a later one could be acknowledged.
-bool IsPrefixOfCommitOrder(const std::vector<TransactionOracle::Commit>& commits,
-                           uint64_t time_ms) {
-  int64_t max_creation_ns = 0;
-  int64_t min_acknowledgement_ns = INT64_MAX;
-  for (const TransactionOracle::Commit& commit : commits) {
-    if (commit.time_ms <= time_ms) {
-      max_creation_ns = std::max(max_creation_ns, commit.creation_ns);
-    } else {
-      min_acknowledgement_ns =
-          std::min(min_acknowledgement_ns, commit.logged_ns + kCommitWait.count());
-    }
-  }
-  return max_creation_ns <= min_acknowledgement_ns;
-}
-
-// Returns a recent time whose state a restore must refuse, if there is one.
-std::optional<uint64_t> FindUnorderedTimeMs(const std::vector<TransactionOracle::Commit>& commits) {
-  for (const auto& commit : commits | std::views::reverse | std::views::take(30)) {
-    if (!IsPrefixOfCommitOrder(commits, commit.time_ms)) {
-      return commit.time_ms;
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 Task<> CheckedViews::RunRandomCall(std::string namespace_name, std::chrono::milliseconds timeout) {
@@ -78,15 +52,14 @@ Task<> CheckedViews::RunRandomCall(std::string namespace_name, std::chrono::mill
   const bool may_restore = may_write && context_.restore_count < kMaxRestoreCount;
   view_start_time_ = kNoDeadline;
   for (const std::string& name : context_.settings.workload.namespace_names) {
-    if (context_.catalog.ListShards(name).size() > 1 &&
-        FindUnorderedTimeMs(context_.catalog.transactions().ListCommits(name))) {
+    if (context_.catalog.ListShards(name).size() > 1 && random_.DrawBool(0.3)) {
       co_await ListAtTime(name, timeout);
     }
   }
   if (may_write && context_.settings.workload.has_killed_erasures &&
       context_.erasure_end_time == TimePoint::min() && random_.DrawBool(0.3)) {
     co_await RunKilledErasure();
-  } else if (context_.catalog.ListShards(namespace_name).size() > 1 && random_.DrawBool(0.3)) {
+  } else if (random_.DrawBool(0.15)) {
     co_await ListAtTime(std::move(namespace_name), timeout);
   } else if (may_write && random_.DrawBool(0.15)) {
     co_await OpenAllViews(timeout);
@@ -245,49 +218,27 @@ Task<> CheckedViews::RestoreView(const ViewModel& model, std::chrono::millisecon
 }
 
 Task<> CheckedViews::ListAtTime(std::string namespace_name, std::chrono::milliseconds timeout) {
-  const NamespaceModel& model = context_.catalog.GetNamespace(namespace_name);
-  const auto earlier_lifetimes_ms = model.lifetimes_ms;
   const auto commits = context_.catalog.transactions().ListCommits(namespace_name);
   RestoreRequest request{.namespace_name = namespace_name, .to_namespace = {}, .timeout = timeout};
-  if (const auto unordered_ms = FindUnorderedTimeMs(commits);
-      unordered_ms && random_.DrawBool(0.8)) {
-    request.time_ms = unordered_ms;
-  } else if (!commits.empty() && random_.DrawBool(0.5)) {
+  if (!commits.empty() && random_.DrawBool(0.5)) {
     request.before = random_.DrawElement(commits).operation_id;
   } else {
     request.time_ms = node_.runtime().GetWallTimeMs() - random_.DrawSize(1, 2000);
   }
   const Result<RestoreReport> point = co_await node_.core().FindRestorePoint(request);
-  if (!point.ok() || !DecodeRevision(point->revision).has_max_time_ms()) {
+  if (!point.ok()) {
     co_return;
   }
-  const uint64_t time_ms = DecodeRevision(point->revision).max_time_ms();
   const Result<VersionMap> listed =
       co_await ListRevision({namespace_name, "at a time", point->revision}, timeout);
   if (!listed.ok()) {
     CheckFailure("listing at a time", listed.status(), TimePoint::min());
     co_return;
   }
+  CheckSelectedState(context_, request, *point, DecodeRevision(point->revision), *listed);
+  const bool is_cut = DecodeRevision(point->revision).shards_size() > 1;
   node_.runtime().Count<"sim.listings_at_a_time">();
-  context_.reporter.Check(
-      IsPrefixOfCommitOrder(commits, time_ms),
-      "S91: the state of {} at time_ms {} has a transaction without an earlier one", namespace_name,
-      time_ms);
-  // A transaction that took effect after the start of the call may be omitted, whatever its time.
-  for (const auto& [version, lifetime_ms] : model.lifetimes_ms) {
-    const auto earlier = earlier_lifetimes_ms.find(version);
-    const bool was_bound = earlier != earlier_lifetimes_ms.end();
-    const bool is_required =
-        was_bound && lifetime_ms.first <= time_ms && time_ms < lifetime_ms.second;
-    const bool is_excluded =
-        lifetime_ms.first > time_ms || (was_bound && earlier->second.second <= time_ms);
-    const bool is_listed = std::ranges::count(std::views::values(*listed), version) > 0;
-    context_.reporter.Check(
-        is_listed ? !is_excluded : !is_required,
-        "S69: the state of {} at time_ms {} {} version {}, which was bound from {} to {}",
-        namespace_name, time_ms, is_listed ? "has" : "lacks", version, lifetime_ms.first,
-        lifetime_ms.second);
-  }
+  node_.runtime().Count<"sim.listings_of_logged_cuts">(is_cut ? 1 : 0);
 }
 
 Task<> CheckedViews::RestoreListing(std::string namespace_name, std::chrono::milliseconds timeout) {

@@ -99,9 +99,6 @@ pb::Change IntentOracle::ExecuteIntent(const std::string& shard_name, const pb::
   for (const auto& [name, part] : shards_[shard_name].parts) {
     if (!IsInternalName(name) && IsRemoved(intent, name)) {
       *change.add_removed() = part;
-      reporter_.Check(!intent.skips_lock_round() || intent.time_ms() > part.commit_time_ms(),
-                      "S169: try {:x} removes {} at time_ms {}, before its commit at {}",
-                      intent.try_id(), name, intent.time_ms(), part.commit_time_ms());
     } else if (name.starts_with(staged_prefix)) {
       pb::Part& added = *change.add_added() = part;
       added.set_name(name.substr(staged_prefix.size()));

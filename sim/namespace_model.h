@@ -48,8 +48,7 @@ struct NamespaceModel {
   std::map<std::string, uint64_t> removal_times_ms;
   std::multimap<std::string, uint64_t> move_times_ms;
   std::map<std::string, std::string> manifest_ids;  // By version.
-  // By version: the times of the transactions that bound and removed it (S69).
-  std::map<std::string, std::pair<uint64_t, uint64_t>> lifetimes_ms;
+  std::map<std::string, uint64_t> commit_times_ms;  // By name: of its latest change (S260).
   std::set<OperationId> reported_aborts;  // By canonical id.
 };
 

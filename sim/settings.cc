@@ -357,7 +357,7 @@ void AddViews(RandomSource& random, Settings& settings) {
     node.options.collector.undo_period = undo_period;
   }
   settings.workload.has_killed_erasures = random.DrawBool(0.3);
-  // S91: the leaders of a split namespace differ by less than the store's clock corrects.
+  // S262: the leaders of a split namespace differ by less than the store's clock corrects.
   if (settings.GetCommonOptions().max_shard_count > 1 && random.DrawBool(0.3)) {
     settings.faults.weights[std::to_underlying(FaultKind::kClockJump)] += 20;
     settings.faults.mean_interval =

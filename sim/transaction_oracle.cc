@@ -234,7 +234,6 @@ void TransactionOracle::ApplyChange(const pb::Change& change) {
     first_writes_ns_.try_emplace(name, reporter_.TakeTimestamp());
   }
   if (!change.is_relocation() && change.removed_size() + change.added_size() > 0) {
-    edit_time_ms_ = change.time_ms();
     PartMap& parts = edited_namespaces_.try_emplace(name, namespaces_[name]).first->second;
     for (const pb::Part& part : change.removed()) {
       parts.erase(part.name());
@@ -260,7 +259,6 @@ void TransactionOracle::ApplyChange(const pb::Change& change) {
     for (auto& [edited_name, parts] : std::exchange(edited_namespaces_, {})) {
       namespaces_[edited_name] = std::move(parts);
       commits_[edited_name].push_back({{CopyBytes<16>(change.receipt().operation_id())},
-                                       edit_time_ms_,
                                        creation_times_ns_[id],
                                        reporter_.TakeTimestamp()});
     }

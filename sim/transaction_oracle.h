@@ -49,7 +49,6 @@ class TransactionOracle {
   // A transaction that has changed the parts of one namespace.
   struct Commit {
     OperationId operation_id;
-    uint64_t time_ms = 0;     // Its timestamp.
     int64_t creation_ns = 0;  // Of the operation.
     int64_t logged_ns = 0;
   };
@@ -91,7 +90,6 @@ class TransactionOracle {
   std::map<VersionKey, Attributes> committed_attributes_;
   std::map<VersionKey, int64_t> earliest_removals_ns_;
   std::vector<CommittedDrop> drops_;
-  uint64_t edit_time_ms_ = 0;                           // Of the unfinished record.
   std::map<std::string, std::vector<Commit>> commits_;  // By namespace.
 };
 

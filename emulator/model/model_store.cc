@@ -106,8 +106,7 @@ Task<Result<GetReply>> ModelStore::Get(GetRequest request, TimePoint deadline) {
   co_return GetReply{.body = std::move(reply.object.body),
                      .token = {reply.object.etag},
                      .object_size = reply.object.size,
-                     .store_time_ms = server_.GetWallTimeMs(),
-                     .modified_time_ms = reply.object.modified_time_ms};
+                     .store_time_ms = server_.GetWallTimeMs()};
 }
 
 Task<Result<ListReply>> ModelStore::List(ListRequest request, TimePoint deadline) {

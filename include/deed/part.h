@@ -27,7 +27,7 @@ struct PartInfo {
   // ids, unless a Concatenate has joined a file at other offsets.
   std::string manifest_id;
   uint64_t size = 0;            // Sum of the file sizes.
-  uint64_t commit_time_ms = 0;  // The leader's wall clock; informational.
+  uint64_t commit_time_ms = 0;  // Near the wall clock, and at least that of its predecessor.
   // Set only by a listing or a feed call with `include_attributes`. A Part has its own field.
   std::optional<Attributes> attributes = {};
   // Unique within the namespace, with gaps, unless a copy or a stated sequence repeats one. It

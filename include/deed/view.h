@@ -96,6 +96,9 @@ struct RestoreReport {
   uint64_t copied_bytes = 0;
   // RestorableDrop::expiry_time_ms if the state is that before such a drop, and otherwise 0.
   uint64_t expiry_time_ms = 0;
+  // The time of the state's last change, if the request has `time_ms`, or has selected a logged cut
+  // of a split namespace. Otherwise 0.
+  uint64_t state_time_ms = 0;
 };
 
 }  // namespace deed

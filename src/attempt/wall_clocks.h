@@ -19,29 +19,20 @@ class WallClocks {
   // A reply's time is rounded down to a second, and some servers reuse it for another second.
   static constexpr int64_t kMaxLagMs = 2000;
 
-  // A step of the store's clock ahead of the monotonic clock. If this machine was paused with its
-  // clocks, the times that the node has taken since `start_time` are too early.
-  struct Jump {
-    TimePoint start_time;
-    uint64_t min_time_ms;  // The corrected time at `start_time`.
-  };
-
   explicit WallClocks(Runtime& runtime) : runtime_(runtime) {}
 
   // `time_ms` is from a reply that has just arrived, to a request that was sent at `request_time`.
   void RecordStoreTime(uint64_t time_ms, TimePoint request_time) {
-    if (store_reading_ && time_ms > GetMaxStoreTimeMs() && !jump_) {
-      const TimePoint start_time = store_reading_->request_time;
-      jump_ = {start_time, GetCorrectedTimeMs() - (runtime_.GetTime() - start_time) / 1ms};
+    if (!store_reading_ || request_time >= store_reading_->request_time) {
+      store_reading_ = {time_ms, request_time, runtime_.GetTime()};
     }
-    store_reading_ = {time_ms, request_time, runtime_.GetTime()};
     const OffsetRange range{static_cast<int64_t>(time_ms) - ToMs(runtime_.GetTime()) - 1,
                             static_cast<int64_t>(time_ms) - ToMs(request_time) + kMaxLagMs};
     UpdateStoreOffset(range);
   }
 
-  // S83: returns the time nearest to this node's clock that the store's clock can have now. So the
-  // timestamps of all nodes are within about a second of the store's, whatever their own clocks.
+  // S83: returns the time nearest to this node's clock that the store's clock can have now. Once
+  // both have agreed, a step of only one of them does not change the result.
   uint64_t GetCorrectedTimeMs() const {
     const uint64_t wall_time_ms = runtime_.GetWallTimeMs();
     const int64_t now_ms = ToMs(runtime_.GetTime());
@@ -65,14 +56,6 @@ class WallClocks {
                      own_time_ms, corrected_time_ms);
   }
 
-  // Returns the time of a clock that contradicts GetCorrectedTimeMs, and may be the right one.
-  std::optional<uint64_t> FindDisputingTimeMs() const {
-    if (first_lead_time_) {
-      return GetStoreTimeMs() + kMaxLagMs / 2;
-    }
-    return CheckAgreement().ok() ? std::nullopt : std::optional(runtime_.GetWallTimeMs());
-  }
-
   // Bounds of the true time that hold if either clock is right.
   uint64_t GetLowerBoundMs() const { return std::min(GetMinTimeMs(), GetCorrectedTimeMs()); }
   uint64_t GetUpperBoundMs() const {
@@ -85,20 +68,16 @@ class WallClocks {
                     ToMs(runtime_.GetTime()) + std::atomic_ref(min_store_offset_ms_).load());
   }
 
-  // Returns the first jump since the previous call.
-  std::optional<Jump> TakeJump() { return std::exchange(jump_, std::nullopt); }
-  bool has_jump() const { return jump_.has_value(); }
-  // No later jump starts before this time.
-  TimePoint GetVerificationTime() const {
-    return store_reading_ ? store_reading_->request_time : runtime_.GetTime();
+  // A pause of this machine may stop all its clocks. Returns true if the upper bound includes each
+  // pause before `time`, or if the store states no time.
+  bool HasReadingSince(TimePoint time) const {
+    return !store_reading_ || store_reading_->request_time >= time;
   }
 
   uint64_t GetMinTimeMs() const { return std::min(runtime_.GetWallTimeMs(), GetStoreTimeMs()); }
   uint64_t GetMaxTimeMs() const { return std::max(runtime_.GetWallTimeMs(), GetStoreTimeMs()); }
 
  private:
-  static constexpr Duration kMinLeadDuration = 2s;
-
   struct Reading {
     uint64_t time_ms;
     TimePoint request_time;
@@ -125,14 +104,7 @@ class WallClocks {
       // This node's clock decides. If it agrees with neither, the reply must persist.
       const int64_t own_ms = static_cast<int64_t>(runtime_.GetWallTimeMs()) - ToMs(now);
       const OffsetRange own{own_ms, own_ms};
-      // A pause of this machine may have stopped both of its clocks, so they cannot refute a reply
-      // that is ahead. Only a reply of another store machine can.
-      first_lead_time_ = reply.min_ms > known.max_ms ? std::optional(first_lead_time_.value_or(now))
-                                                     : std::nullopt;
-      const bool has_persisted = first_lead_time_
-                                     ? now - *first_lead_time_ >= kMinLeadDuration
-                                     : !own.IsNear(known) && now - confirmation_time_ >= 1min;
-      if (!has_persisted && (own.IsNear(known) || !own.IsNear(reply))) {
+      if (own.IsNear(known) || (!own.IsNear(reply) && now - confirmation_time_ < 1min)) {
         return;
       }
     }
@@ -141,7 +113,6 @@ class WallClocks {
     store_offset_ = common.min_ms <= common.max_ms ? common : reply;
     std::atomic_ref(min_store_offset_ms_).store(store_offset_->min_ms);
     confirmation_time_ = now;
-    first_lead_time_.reset();
   }
 
   static int64_t ToMs(TimePoint time) { return time.time_since_epoch() / 1ms; }
@@ -163,9 +134,6 @@ class WallClocks {
   std::optional<OffsetRange> store_offset_;
   TimePoint confirmation_time_;  // Of the latest reply that `store_offset_` includes.
   mutable int64_t min_store_offset_ms_ = INT64_MIN / 2;  // That of `store_offset_`, for any thread.
-  // Set while all replies since this time have been far ahead of `store_offset_`.
-  std::optional<TimePoint> first_lead_time_;
-  std::optional<Jump> jump_;
 };
 
 }  // namespace deed

@@ -24,7 +24,6 @@ struct ShardDrops {
   std::vector<pb::DropHistory> histories;    // By shard number.
   std::vector<pb::RestoreHistory> restores;  // The same.
   std::vector<NativeChange> native_changes;  // The same.
-  std::vector<pb::Timeline::PostdatedRange> postdated_ranges;
 };
 
 // Returns the size of a part name or a prefix, and 53 bits of its SHA-256. State that outlasts an

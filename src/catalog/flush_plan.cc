@@ -67,6 +67,14 @@ std::vector<CatalogEntry> CaptureFlushEntries(const PartTable& table, size_t max
   std::vector<CatalogEntry> entries;
   size_t size_bytes = 0;
   VisitFlushableEntries(table, [&](CatalogEntry& entry) {
+    // S143: the part is about to be replaced, and only an index of the resident parts shows that.
+    if (entry.part != nullptr && !IsInternalName(entry.name) &&
+        entry.part->GetFields().is_ttl_pending) {
+      entry.part = nullptr;
+    }
+    if (entry.part == nullptr && !entry.shadow) {
+      return true;
+    }
     size_bytes += sizeof(CatalogEntry) +
                   (entry.part == nullptr ? entry.name.size() : entry.part->bytes().size());
     entries.push_back(std::move(entry));

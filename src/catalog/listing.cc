@@ -63,8 +63,7 @@ std::string ScanBoundParts(const PartTable& table, const FormerTables& former, c
                          kStoredBytesPerListedPart);
   PositionCursor cursor(
       table, former.tables,
-      {list.prefix(), max_index, list.has_max_time_ms() ? list.max_time_ms() : UINT64_MAX,
-       /*includes_retained=*/has_view},
+      {list.prefix(), max_index, /*includes_retained=*/has_view},
       blocks);
   const std::string_view first_name =
       std::max<std::string_view>(list.prefix(), GetFirstVisibleName(""));
@@ -74,8 +73,7 @@ std::string ScanBoundParts(const PartTable& table, const FormerTables& former, c
   for (auto entry = cursor.Next(); entry && entry->part.name.starts_with(list.prefix());
        entry = cursor.Next()) {
     const PartFields& part = entry->part;
-    if (!entry->is_at_position ||
-        (list.has_max_time_ms() && part.commit_time_ms > list.max_time_ms())) {
+    if (!entry->is_at_position) {
       if (++skipped_count >= list.max_skipped_count()) {
         reply.mutable_listing()->set_scan_end(std::string(part.name));
         return std::string(part.name);
@@ -138,7 +136,7 @@ pb::Reply AnswerList(const NamespaceState& state, const List& list, const Histor
   const uint64_t index = list.has_position() ? list.position().index() : state.last_index();
   const FormerTables former =
       list.has_position() ? LoadFormerTables(state.part_table(), index) : FormerTables();
-  if (list.has_position() && !list.has_max_time_ms() &&
+  if (list.has_position() &&
       HasViewAt(state.part_table(), list.position(), list.prefix())) {
     pb::Reply reply = MakeReply(pb::Reply::OK);  // S65: it needs no history.
     *reply.mutable_listing()->mutable_position() = list.position();
@@ -146,14 +144,7 @@ pb::Reply AnswerList(const NamespaceState& state, const List& list, const Histor
     ScanBoundParts(state.part_table(), former, list, index, /*has_view=*/true, blocks, reply);
     return reply;
   }
-  // S69: no transaction up to this position is omitted.
-  const std::optional<uint64_t> base_index =
-      list.has_max_time_ms() ? state.timeline().FindIndex(list.max_time_ms()) : index;
-  // The parts of a transfer keep their commit times, which therefore do not show when they arrived.
-  const bool precedes_transfer =
-      list.has_max_time_ms() && base_index < state.timeline().message().transfer_index();
-  if (!base_index || precedes_transfer || former.has_expired ||
-      std::min(*base_index, index) < state.lineage().min_index()) {
+  if (former.has_expired || index < state.lineage().min_index()) {
     return MakeExpiredReply("is no longer retained");
   }
   pb::Reply reply = MakeReply(pb::Reply::OK);
@@ -169,7 +160,7 @@ pb::Reply AnswerList(const NamespaceState& state, const List& list, const Histor
 
   bool is_expired = false;
   state.replaced_versions().VisitEntriesAfter(
-      std::min(*base_index, index), [&](const pb::ReplacedVersions& versions) {
+      index, [&](const pb::ReplacedVersions& versions) {
         is_expired = is_expired || versions.time_ms() < bounds.min_removal_time_ms;
         if (versions.min_position() <= bounds.max_uncached_position &&
             index < bounds.max_uncached_position && MayHoldListedPart(versions, list, end_name)) {

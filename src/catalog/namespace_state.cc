@@ -226,44 +226,18 @@ Status NamespaceState::RemovePart(std::string_view name, const pb::Version& vers
   return {};
 }
 
-bool NamespaceState::HasViews() const {
-  const auto entry = parts().lower_bound(kViewPrefix);
-  return entry != parts().end() && entry->second->name().starts_with(kViewPrefix);
-}
-
 void NamespaceState::ExtendHistory(Removals& removals, bool binds_parts, const pb::Change& header,
                                    const pb::Slot& slot) {
   if (header.has_drop_list()) {
     parts_.SetDropList(header.drop_list(), last_index_);
   }
-  if (header.has_clock_record()) {
-    timeline_.SetClockRecord(header.clock_record());
-  }
-  timeline_.RecordFutureTime(header.clock_step_time_ms());
   if (header.last_index() > last_index_ && !header.is_purge()) {
     lineage_.Advance(header.last_index(), slot.log_id());
-    // The shards resolve a move at different times, and none changes the moved names meanwhile.
-    const bool has_move_time = header.is_move() && header.transaction_time_ms() > 0;
-    timeline_.Advance(header.last_index(),
-                      has_move_time ? header.transaction_time_ms() : header.time_ms(),
-                      header.is_move());
-    timeline_.RecordDrops(header);
-    if (header.is_transfer()) {
-      timeline_.RecordTransfer(header.last_index());
-    }
-    if (header.own_time_ms() > 0) {
-      timeline_.RecordDispute(header.last_index(), header.time_ms(), header.own_time_ms());
-    }
-    if (header.transaction_time_ms() > header.time_ms()) {
-      timeline_.RecordFutureTime(header.transaction_time_ms());
-    }
-    if (header.transaction_time_ms() > header.time_ms() + Timeline::kMaxSkewMs) {
-      timeline_.RecordPostdatedRange(header.transaction_time_ms(), header.transaction_time_ms(),
-                                     header.time_ms());
-    }
-  }
-  if (header.last_index() == 0 && header.own_time_ms() > 0) {
-    timeline_.RecordDispute(last_index_, header.time_ms(), header.own_time_ms());
+    timeline_.RecordTransaction(header);
+  } else if (header.has_cut()) {
+    timeline_.RecordCut(header.cut());
+  } else if (header.last_index() == 0 && header.max_time_ms() > 0) {
+    timeline_.DelayTimes(header.time_ms(), header.max_time_ms());
   }
   if (IsVisibleChange(header)) {
     change_index_.AddChange(

@@ -75,11 +75,6 @@ class NamespaceState {
   // See ReceiptTable::CompleteSlot.
   void CompleteSlot(const pb::Slot& slot) { receipts_.CompleteSlot(slot); }
 
-  // S83: the transactions so far may have any time in this range. This is not logged.
-  void RecordDispute(uint64_t min_time_ms, uint64_t max_time_ms) {
-    timeline_.RecordDispute(last_index_, min_time_ms, max_time_ms);
-  }
-
   // Returns a lower bound of the expiry times of the parts, or UINT64_MAX if none has a TTL.
   uint64_t GetMinExpiryTimeMs() const;
 
@@ -110,9 +105,6 @@ class NamespaceState {
     change_index_.DropBefore(min_time_ms);
     lineage_.Trim(std::min(replaced_versions_.DropBefore(min_time_ms), last_index_));
     timeline_.DropBefore(min_time_ms);
-    if (!HasViews()) {
-      timeline_.DropOldAmbiguity();
-    }
     lineage_.TrimOldLogs(timeline_.FindIndexBefore(min_time_ms).value_or(0));
   }
 
@@ -134,7 +126,6 @@ class NamespaceState {
   uint64_t isolated_index() const { return isolated_index_; }
 
  private:
-  bool HasViews() const;
   Status BindPart(PartPointer part);
   PartPointer UnbindPart(std::string_view name);
   void SetHorizon(const pb::Horizon& horizon);

@@ -16,7 +16,7 @@ void PositionCursor::Input::Advance() {
 
 PositionCursor::PositionCursor(const PartTable& table, std::span<const PartTable> former_tables,
                                const Options& options, BlockSet& blocks)
-    : index_(options.index), max_time_ms_(options.max_time_ms), blocks_(blocks) {
+    : index_(options.index), blocks_(blocks) {
   PartScanOptions scan{.prefix = options.prefix, .needs_contents = false};
   const auto add_input = [&](const PartTable& input) {
     scan.includes_dropped =

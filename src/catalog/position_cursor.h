@@ -16,7 +16,6 @@ class PositionCursor {
   struct Options {
     std::string prefix;
     uint64_t index = 0;
-    uint64_t max_time_ms = UINT64_MAX;  // It omits the drops with a later time (S69).
     bool includes_retained = false;     // The removed parts that views retain (S65).
   };
 
@@ -47,12 +46,11 @@ class PositionCursor {
   };
 
   bool IsLaterDrop(const pb::DropList::Drop& drop) const {
-    return drop.position() > index_ || drop.time_ms() > max_time_ms_;
+    return drop.position() > index_;
   }
   bool IsRemovedLater(const Input& input) const;
 
   const uint64_t index_;
-  const uint64_t max_time_ms_;
   const BlockSet& blocks_;
   std::vector<Input> inputs_;
   std::string name_;

@@ -15,7 +15,7 @@ bool ShouldDeferDrop(const PartTable& table, const std::string& prefix, size_t m
 void AddDeferredDrop(const PartTable& table, const std::string& prefix, pb::Change& header);
 
 // Marks the change with `header` as the purge of parts of `drop`. It removes them at the position
-// and the time of that drop (S69).
+// and the time of that drop.
 void MarkAsPurge(const pb::DropList::Drop& drop, pb::Change& header);
 
 // Returns true if a split or a join of a release before 0.6.0 has left a drop attached. Its parts

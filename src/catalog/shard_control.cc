@@ -151,6 +151,8 @@ std::optional<pb::Reply> ShardControl::InterceptRead(const pb::Request& request,
     pb::Reply reply =
         request.generation() == generation ? MakeReply(pb::Reply::OK) : MakeWrongShardReply();
     *reply.mutable_shard()->mutable_position() = state.lineage().GetPosition(state.last_index());
+    reply.mutable_shard()->set_position_time_ms(state.timeline().GetLastTimeMs());
+    reply.mutable_shard()->set_max_commit_time_ms(state.timeline().message().max_commit_time_ms());
     ListIntents(reply);
     if (const PartPointer part = state.FindPart(kCutPartName);
         part != nullptr && request.cut().reads_published_cut()) {

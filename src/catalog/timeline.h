@@ -1,3 +1,13 @@
+// The times of one shard, as part of its replicated state. There are two kinds, because a clock may
+// be wrong in either direction.
+//
+// A commit time is a label that callers see, so it cannot be corrected afterwards. It never
+// decreases (S260), and decides nothing in a commit.
+//
+// The time of a position only selects a state. It is an upper bound of the true time, so that no
+// time selects a later state, and any later change may lower it (S261). Times of different shards
+// are never used to order their changes, which would need a bound on the skew of their clocks. A
+// state of a split namespace is a logged cut instead (S262).
 #pragma once
 
 #include <algorithm>
@@ -8,61 +18,51 @@
 
 namespace deed {
 
-// The last position of a shard in each second of its leaders' wall clocks in which it changed.
-// A split or a join has an entry of its own.
+inline uint64_t GetCommitTimeMs(const pb::Change& change) {
+  return change.transaction_time_ms() > 0 ? change.transaction_time_ms() : change.time_ms();
+}
+
+inline uint64_t GetMaxTimeMs(const pb::Change& change) {
+  return std::max(change.time_ms(), change.max_time_ms());
+}
+
+// The cuts of a namespace are instants, so they have a total order.
+bool PrecedesCut(const pb::Cut& first, const pb::Cut& second);
+
 class Timeline {
  public:
-  // S83: a bound of the difference between the timestamps of two leaders at one instant.
-  static constexpr uint64_t kMaxSkewMs = 4000;
-
+  // The last position of one second. A split or a join has an entry of its own.
   struct Entry {
-    uint64_t previous_index = 0;  // Its changes have greater version indexes.
-    uint64_t min_time_ms = 0;
+    uint64_t index = 0;
+    uint64_t time_ms = 0;
   };
 
-  // Records that a transaction raised the version index to `index`. `is_move` marks a split or a
-  // join. Repeating earlier calls has no effect.
-  void Advance(uint64_t index, uint64_t time_ms, bool is_move);
-  // Notes that a transaction has the timestamp `time_ms`, which was ahead of the leader's clock.
-  void RecordFutureTime(uint64_t time_ms);
-  // Keeps the few ranges that were furthest ahead, and joins those that are adjacent.
-  void RecordPostdatedRange(uint64_t min_time_ms, uint64_t max_time_ms, uint64_t min_later_time_ms);
-  // Notes that the transaction at `index` has the timestamp `time_ms` by the store's clock, and
-  // that its leader's clock showed `own_time_ms`. Either may be the wrong one.
-  void RecordDispute(uint64_t index, uint64_t time_ms, uint64_t own_time_ms);
-  // Records the drops, the restore and the sender of `change`, which is the first one of its
-  // transaction.
-  void RecordDrops(const pb::Change& change);
-  void RecordTransfer(uint64_t index) {
-    message_.set_transfer_index(std::max(message_.transfer_index(), index));
-  }
+  // `change` is the first one of its transaction.
+  void RecordTransaction(const pb::Change& change);
+  // Ignores a cut that does not follow the recorded ones.
+  void RecordCut(const pb::Cut& cut);
   void RecordRemoval() { message_.set_has_removal(true); }
-  void SetClockRecord(const pb::ClockRecord& record) { *message_.mutable_clock_record() = record; }
+  // For a record of format version 5: raises the times from `min_time_ms` on to `max_time_ms`.
+  void DelayTimes(uint64_t min_time_ms, uint64_t max_time_ms);
+  // `later` may overlap this timeline, and may be from any format version.
   void Merge(const pb::Timeline& later);
 
-  // Keeps the positions that the shard has had from `min_time_ms` on.
+  // Keeps the positions and the cuts that the shard has had from `min_time_ms` on.
   void DropBefore(uint64_t min_time_ms);
-  // Forgets the ambiguous times that precede all positions. The view of a drop may still need them.
-  void DropOldAmbiguity();
 
-  // Returns true if the clock has shown `time_ms` twice, or if it is unknown whether a transaction
-  // has preceded it.
-  bool IsAmbiguous(uint64_t time_ms) const;
+  // Returns the commit time for a transaction at which the leader's clock shows `clock_time_ms`.
+  uint64_t GetNextCommitTimeMs(uint64_t clock_time_ms) const;
 
-  // Returns a position that the shard had at `time_ms` or at most a second earlier, unless it is
-  // forgotten, precedes a split or a join, or the time is ambiguous.
-  std::optional<uint64_t> FindIndex(uint64_t time_ms) const;
-  // The same, whatever the splits, joins and steps of the clock.
-  std::optional<uint64_t> FindIndexBefore(uint64_t time_ms) const;
+  // Returns the last entry up to `time_ms`, unless that is forgotten.
+  std::optional<Entry> FindEntry(uint64_t time_ms) const;
+  std::optional<uint64_t> FindIndexBefore(uint64_t time_ms) const {
+    return FindEntry(time_ms).transform([](const Entry& entry) { return entry.index; });
+  }
 
-  // Returns true if no transaction, apart from the latest move, is within kMaxSkewMs of `time_ms`.
-  bool IsQuietAt(uint64_t time_ms) const;
-  // Returns bounds for the first transaction above `index`, apart from the latest move.
-  std::optional<Entry> FindFirstTransaction(uint64_t index) const;
-  // Returns the time of the latest transaction apart from the latest move, or 0.
+  // Returns the time of the latest change, or 0.
+  uint64_t GetLastTimeMs() const;
+  // The same, apart from the latest move.
   uint64_t GetLastTransactionTimeMs() const;
-  // Returns the greatest timestamp that was ahead of a later one, or 0.
-  uint64_t max_future_time_ms() const { return message_.max_future_time_ms(); }
 
   // Returns true if a removal, a replacement, a drop, a transfer or a move was recorded.
   bool MayHaveLostPart() const {
@@ -70,25 +70,15 @@ class Timeline {
            message_.move_index() > 0;
   }
 
-  // Returns the time of the latest change, or 0.
-  uint64_t GetLastTimeMs() const;
-
-  // Returns the least time that certainly selects the current position, or 0.
-  uint64_t GetMinCurrentTimeMs() const;
-
   const pb::Timeline& message() const { return message_; }
 
  private:
+  void AddEntry(Entry entry, bool is_move);
+  void RecordCommitTime(uint64_t commit_time_ms, uint64_t clock_time_ms);
+  void RecordEffects(const pb::Change& change);
   void DropFirst(int count);
-  void AddDispute(const pb::Timeline::Dispute& dispute);
-  void AddAmbiguousTimes(uint64_t min_time_ms, uint64_t max_time_ms);
 
   pb::Timeline message_;
 };
-
-// S83. Returns true if a part with `commit_time_ms` may have replaced one of `range` whose commit
-// time is within the second from `date_ms`.
-bool MayFollowPostdatedTime(const pb::Timeline::PostdatedRange& range, uint64_t commit_time_ms,
-                            uint64_t date_ms);
 
 }  // namespace deed

@@ -347,7 +347,7 @@ Task<Result<ChangePage>> ChangeReader::ReadChanges(ChangeRequest request, TimePo
   }
   const TokenCodec codec(pool_id_, namespace_name);
   DEED_CO_ASSIGN_OR_RETURN(pb::RevisionToken revision, codec.DecodeRevision("after", after));
-  if (revision.has_max_time_ms() || !revision.prefix().empty()) {
+  if (!revision.prefix().empty()) {
     co_return MakeError(StatusCode::kInvalidArgument,
                         "after is the revision of a restore, which has no position in the feed");
   }

@@ -3,6 +3,7 @@
 #include <string>
 #include <utility>
 
+#include "catalog/timeline.h"
 #include "format/wire.h"
 
 namespace deed {
@@ -60,7 +61,7 @@ void EventBuilder::AddChange(const Change& change, uint64_t log_id) {
   event.mutable_position()->set_log_id(log_id);
   event.set_operation_id(header.operation_id());
   event.set_principal(header.principal());
-  event.set_time_ms(header.time_ms());
+  event.set_time_ms(GetCommitTimeMs(header));
   event.set_try_id(header.try_id());
   event.set_share_count(header.share_count());
   if (header.transfers_runs()) {  // S152: the record lacks the stored parts.

@@ -88,8 +88,7 @@ Task<std::optional<PartPage>> FollowerLister::ReadFollowers(const std::string& n
                                                             const pb::Request::List& list,
                                                             const pb::RevisionToken& revision,
                                                             TimePoint deadline) {
-  if (revision.shards().empty() || !revision.unresolved_try_ids().empty() ||
-      revision.has_max_time_ms()) {
+  if (revision.shards().empty() || !revision.unresolved_try_ids().empty()) {
     co_return std::nullopt;
   }
   deadline = std::min(deadline, runtime_.GetTime() + dependencies_.tuning.max_follower_wait);

@@ -121,6 +121,7 @@ PartFields SerializedPart::GetFields() const {
   fields.ttl_ms = reader.ReadInteger(pb::Part::kTtlMsFieldNumber);
   fields.sequence = reader.ReadInteger(pb::Part::kSequenceFieldNumber);
   fields.ttl_delay_ms = reader.ReadInteger(pb::Part::kTtlDelayMsFieldNumber);
+  fields.is_ttl_pending = reader.ReadInteger(pb::Part::kIsTtlPendingFieldNumber) != 0;
   return fields;
 }
 
@@ -152,6 +153,7 @@ PartPointer SerializePart(const PartFields& fields) {
   AppendInteger(pb::Part::kTtlMsFieldNumber, fields.ttl_ms, tail);
   AppendInteger(pb::Part::kSequenceFieldNumber, fields.sequence, tail);
   AppendInteger(pb::Part::kTtlDelayMsFieldNumber, fields.ttl_delay_ms, tail);
+  AppendInteger(pb::Part::kIsTtlPendingFieldNumber, fields.is_ttl_pending ? 1 : 0, tail);
   const ContentFields& content = fields.content;
   SerializedPart* serialized =
       SerializedPart::Allocate(head.size() + content.files.size() + content.spans.size() +

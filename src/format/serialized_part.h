@@ -60,6 +60,7 @@ struct PartFields {
   uint64_t ttl_ms = 0;
   uint64_t sequence = 0;
   uint64_t ttl_delay_ms = 0;
+  bool is_ttl_pending = false;
 };
 
 class SerializedPart;

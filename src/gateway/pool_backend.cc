@@ -255,11 +255,6 @@ Task<Result<S3ObjectInfo>> PoolBackend::PutObject(const S3Request& request, S3Bo
   co_return DescribeWrite(request, *outcome);
 }
 
-Task<Result<bool>> PoolBackend::MayFollowLaterDate(const S3Request& request,
-                                                   const S3ObjectInfo& info, uint64_t date_ms) {
-  return GetClient(request).MayFollowPostdatedPart(request.bucket, info.modified_time_ms, date_ms);
-}
-
 // Readers of columnar files request many ranges of one object. So the data of the version that the
 // key had recently is read beside the resolve, which still decides the version of the response.
 Task<Result<S3Object>> PoolBackend::GetObject(const S3Request& request,

@@ -47,8 +47,6 @@ class PoolBackend final : public S3Backend {
                                        HttpHeaders metadata, S3WriteCondition condition) override;
   Task<Result<S3Object>> GetObject(const S3Request& request,
                                    std::optional<ByteRange> range) override;
-  Task<Result<bool>> MayFollowLaterDate(const S3Request& request, const S3ObjectInfo& info,
-                                        uint64_t date_ms) override;
   Task<Result<S3ObjectInfo>> CopyObject(const S3Request& request, S3CopySource source,
                                         std::optional<HttpHeaders> metadata,
                                         S3WriteCondition condition) override;

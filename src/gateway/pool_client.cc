@@ -158,13 +158,6 @@ Task<Result<bool>> PoolClient::MayHaveNativeChange(std::string namespace_name, s
                                       service_.GetDeadline(timeout_));
 }
 
-Task<Result<bool>> PoolClient::MayFollowPostdatedPart(std::string namespace_name,
-                                                      uint64_t commit_time_ms,
-                                                      uint64_t date_ms) const {
-  return service_.MayFollowPostdatedPart(std::move(namespace_name), commit_time_ms, date_ms,
-                                         service_.GetDeadline(timeout_));
-}
-
 Task<Status> PoolClient::EndDeletion(std::string namespace_name) const {
   DEED_CO_ASSIGN_OR_RETURN(const bool is_deleted, co_await IsDeleted(namespace_name));
   if (!is_deleted) {

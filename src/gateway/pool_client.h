@@ -55,8 +55,6 @@ class PoolClient {
   Task<Result<pb::Properties>> ReadProperties(std::string namespace_name) const;
   Task<Result<bool>> MayHaveNativeChange(std::string namespace_name, std::string revision,
                                          uint64_t time_ms) const;
-  Task<Result<bool>> MayFollowPostdatedPart(std::string namespace_name, uint64_t commit_time_ms,
-                                            uint64_t date_ms) const;
   // Creates the gateway's own namespace `namespace_name` again if it is deleted.
   Task<Status> EndDeletion(std::string namespace_name) const;
   // Returns each bucket for which the namespace `get_namespace(bucket)` was ever written.

@@ -13,7 +13,6 @@ namespace deed {
 // The latest transfer into a bucket.
 struct BucketTransfer {
   // A transfer keeps the commit time of a part, which may precede that of the part it replaces.
-  // It may also be postdated, which only the timeline of its source shows (S83).
   uint64_t GetModifiedTimeMs(const PartInfo& part) const;
 
   uint64_t base_index = 0;  // The parts up to this version index precede the transfer.

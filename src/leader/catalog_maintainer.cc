@@ -378,13 +378,16 @@ Task<Status> CatalogMaintainer::FlushShards(SessionPointer session,
            shard->state().part_table().flushable_bytes() == 0;
   });
   auto jobs = std::make_shared<std::vector<Job>>();
-  for (const ShardLeaderPointer& shard : shards) {
-    shard->catalog_work().is_flushing = true;
+  for (const ShardLeaderPointer& shard : std::exchange(shards, {})) {
     const PartTable& table = shard->state().part_table();
     const bool is_whole = table.flushable_bytes() <= tuning_.max_flush_bytes;
-    jobs->push_back({CaptureFlushEntries(table, is_whole ? SIZE_MAX : tuning_.max_flush_bytes),
-                     GetInheritanceIndex(*shard),
-                     is_whole ? std::optional(shard->change_count()) : std::nullopt});
+    if (auto entries = CaptureFlushEntries(table, is_whole ? SIZE_MAX : tuning_.max_flush_bytes);
+        !entries.empty()) {
+      shard->catalog_work().is_flushing = true;
+      shards.push_back(shard);
+      jobs->push_back({std::move(entries), GetInheritanceIndex(*shard),
+                       is_whole ? std::optional(shard->change_count()) : std::nullopt});
+    }
   }
   const absl::Cleanup end_flush = [&] {
     for (const ShardLeaderPointer& shard : shards) {

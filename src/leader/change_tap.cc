@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "catalog/change_index.h"
+#include "catalog/timeline.h"
 
 namespace deed {
 namespace {
@@ -17,8 +18,7 @@ pb::Change SelectFeedFields(const pb::Change& header) {
   fields.set_operation_id(header.has_receipt() ? header.receipt().operation_id()
                                                : header.operation_id());
   fields.set_principal(header.has_receipt() ? header.receipt().principal() : header.principal());
-  fields.set_time_ms(header.transaction_time_ms() > 0 ? header.transaction_time_ms()
-                                                      : header.time_ms());
+  fields.set_time_ms(GetCommitTimeMs(header));
   fields.set_try_id(header.try_id());
   fields.set_share_count(header.share_count());
   fields.set_transfers_runs(header.transfers_runs());

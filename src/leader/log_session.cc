@@ -14,6 +14,7 @@
 #include "catalog/run_inheritance.h"
 #include "catalog/shard_map.h"
 #include "catalog/view_parts.h"
+#include "format/shard_name.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -22,22 +23,20 @@ namespace {
 constexpr Duration kMinReleaseDelay = 5ms;
 constexpr Duration kActivityTimeout = 5s;
 
-// Stores what a restore must know about the clock that has stamped a transaction.
-void AddClockState(const PoolAccess& pool, const RetentionClock& clock, const ShardLeader& shard,
-                   pb::Change& header) {
-  const Timeline& timeline = shard.state().timeline();
-  if (!shard.control().IsSoleShard() && clock.step_time_ms() > timeline.max_future_time_ms()) {
-    header.set_clock_step_time_ms(clock.step_time_ms());  // S91
+// `header` has the commit time, or a reading of `clock`. Retention and the timeline need readings,
+// since a commit time that is ahead stays so (S261).
+void AddClockTimes(const PoolAccess& pool, RetentionClock& clock, pb::Change& header) {
+  const uint64_t max_time_ms = pool.clocks.GetMaxTimeMs();
+  if (const uint64_t time_ms = clock.CreateTimestampMs(); time_ms < header.time_ms()) {
+    header.set_transaction_time_ms(GetCommitTimeMs(header));
+    header.set_time_ms(time_ms);
   }
-  // S83. Whichever clock is wrong, the transaction is not earlier than the previous one.
-  if (const std::optional<uint64_t> time_ms = pool.clocks.FindDisputingTimeMs()) {
-    header.set_own_time_ms(std::max(*time_ms, timeline.GetLastTimeMs()));
-  }
+  header.set_max_time_ms(max_time_ms > header.time_ms() ? max_time_ms : 0);
 }
 
 // S143: the part is not younger than its arrival, whatever the clock that has stamped it.
 void StartTimerOfEarlierPart(const PoolAccess& pool, const PartFields& part, ShardLeader& shard) {
-  if (part.GetExpiryTimeMs() > pool.clocks.GetLowerBoundMs() + part.ttl_ms) {
+  if (part.is_ttl_pending || part.GetExpiryTimeMs() > pool.clocks.GetLowerBoundMs() + part.ttl_ms) {
     shard.ttl_timers().StartTimer(part, pool.runtime.GetRawTime());
   }
 }
@@ -190,6 +189,9 @@ uint64_t LogSession::AppendRecord(Record& record, LogWriter::ChangeVisitor visit
 }
 
 void LogSession::AppendChange(Change& change, LogWriter::ChangeVisitor visit) {
+  if (IsVisibleChange(change.header)) {
+    AddClockTimes(pool_, retention_, change.header);
+  }
   if (!change.removed.empty() || change.undo != nullptr) {
     AppendRetention(change);
   }
@@ -199,9 +201,7 @@ void LogSession::AppendChange(Change& change, LogWriter::ChangeVisitor visit) {
     change.header.set_is_isolated(shard.gate().fence().IsIsolated(shard.state()));
   }
   if (IsVisibleChange(change.header)) {
-    ShardLeader& shard = *shards_.at(ShardId(change.header.namespace_name()));
-    AddClockState(pool_, retention_, shard, change.header);
-    StartTtls(shard, change);
+    StartTtls(*shards_.at(ShardId(change.header.namespace_name())), change);
   }
   if (change.header.has_receipt()) {  // S33
     PlanLateReceipt(shards_.at(ShardId(change.header.namespace_name()))->state().horizon(),
@@ -212,7 +212,7 @@ void LogSession::AppendChange(Change& change, LogWriter::ChangeVisitor visit) {
   writer_.AppendChange(change, visit);
 }
 
-// S143: the commit time rests on one clock, so a TTL counts from a bound of both.
+// S143: a pause may have stopped this machine's clocks, so the start stays pending.
 void LogSession::StartTtls(ShardLeader& shard, Change& change) {
   TtlTimers& timers = shard.ttl_timers();
   for (const PartPointer& part : change.removed) {
@@ -220,8 +220,13 @@ void LogSession::StartTtls(ShardLeader& shard, Change& change) {
   }
   for (PartPointer& part : change.added) {
     PartFields fields = part->GetFields();
-    if (fields.ttl_ms == 0 || IsInternalName(fields.name) ||
-        IsInternalNamespace(shard.namespace_name())) {
+    if (fields.ttl_ms == 0 || IsInternalName(fields.name)) {
+      continue;
+    }
+    if (IsInternalNamespace(shard.namespace_name())) {  // It never expires there.
+      if (std::exchange(fields.is_ttl_pending, false)) {
+        part = SerializePart(fields);
+      }
       continue;
     }
     if (change.header.is_move() || change.header.is_transfer()) {
@@ -229,8 +234,8 @@ void LogSession::StartTtls(ShardLeader& shard, Change& change) {
       continue;
     }
     timers.StartTimer(fields, runtime_.GetRawTime());
-    timers.RecordBinding(fields.name, runtime_.GetTime());
     fields.StartTtl(pool_.clocks.GetUpperBoundMs());
+    fields.is_ttl_pending = true;
     part = SerializePart(fields);
   }
 }
@@ -256,8 +261,8 @@ void LogSession::AppendRetention(const Change& change) {
     *drop.mutable_prefixes() = change.undo->prefixes();
     drop.set_binds_no_name(!change.undo->binds_names());
     drop.set_position(change.header.last_index());
-    drop.set_prior_time_ms(shard.state().timeline().GetMinCurrentTimeMs());
-    drop.set_time_ms(change.header.time_ms());
+    drop.set_prior_time_ms(shard.state().timeline().GetLastTimeMs());
+    drop.set_time_ms(GetMaxTimeMs(change.header));
     if (shard.control().IsFirstShard() && shard.control().properties().has_version() &&
         CoversPrefix(view, "")) {
       *drop.mutable_properties() = shard.control().properties();
@@ -268,6 +273,16 @@ void LogSession::AppendRetention(const Change& change) {
     runtime_.Count<"view.retained_parts">(retained.size());
     append(std::move(retained));
   }
+}
+
+uint64_t LogSession::CreateCommitTimeMs(const std::map<std::string, NamespaceView>& views) const {
+  const uint64_t clock_time_ms = retention_.CreateTimestampMs();
+  uint64_t time_ms = clock_time_ms;
+  for (const auto& [name, view] : views) {
+    const ShardLeader& shard = *shards_.at(ShardId(GetShardName(name, view.shard_number)));
+    time_ms = std::max(time_ms, shard.state().timeline().GetNextCommitTimeMs(clock_time_ms));
+  }
+  return time_ms;
 }
 
 pb::View LogSession::CreateView(const ShardLeader& shard) const {
@@ -340,9 +355,6 @@ void LogSession::ApplyChange(const Change& change, const pb::Slot& slot) {
   if (change.header.has_drop_list()) {
     purged_shards_.insert(shard.id());
   }
-  if (!shard.control().IsPlain() && !shard.control().IsSoleShard()) {  // S91
-    writer_.DelayEffect(slot.sequence() + 1, runtime_.GetTime() + kCommitWait);
-  }
   const PartTable& table = shard.state().part_table();
   const size_t previous_bytes = table.flushable_bytes();
   shard.Apply(change, slot, writer_.effective_position());
@@ -396,7 +408,6 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
                                   TimePoint deadline, PartPointer* shared_part) {
   shard->RecordUse(runtime_.GetTime());
   shard->control().RecordDecisions(request);
-  const uint64_t receive_time_ms = request.has_view_query() ? retention().CreateTimestampMs() : 0;
   BlockSet blocks(&GetCatalogCache());
   RecordActivity(shard);
   if (request.view_query().announces_snapshot()) {
@@ -421,6 +432,9 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
   }
   auto& [reply, part, position, needs_proof] = answer;
   shard->load().RecordQuery(request, reply);
+  if (request.cut().is_for_publication() && request.cut().round() == pb::CutRequest::VERIFY) {
+    shard->gate().published_index() = shard->state().last_index();
+  }
   // S43: a reader of the store sees the records of different logs in the order of their effect.
   if (request.cut().round() == pb::CutRequest::COLLECT) {
     const Status status = co_await writer_.WaitUntilEffective(position, deadline);
@@ -450,12 +464,6 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
   }
   if (status.ok()) {
     shard->RecordProof(reply);
-  }
-  if (reply.shard().has_clock_evidence()) {  // S91
-    pb::ClockEvidence& evidence = *reply.mutable_shard()->mutable_clock_evidence();
-    evidence.set_receive_time_ms(receive_time_ms);
-    evidence.set_send_time_ms(retention().CreateTimestampMs());
-    evidence.set_is_steady(shard->HasSteadyClockAt(request.view_query().evidence_time_ms()));
   }
   if (status.ok() && shared_part != nullptr) {
     *shared_part = std::move(part);

@@ -7,6 +7,7 @@
 #include <memory>
 #include <set>
 
+#include "catalog/draft.h"
 #include "format/peer.pb.h"
 #include "leader/erasure_progress.h"
 #include "leader/leader_tuning.h"
@@ -59,6 +60,9 @@ class LogSession {
   // Returns when that may have changed.
   Task<Status> WaitForFlush(TimePoint deadline);
   CatalogCache& GetCatalogCache() { return catalog_reader_.cache(); }
+
+  // Returns the commit time for a transaction in the shards of `views`, by namespace (S260).
+  uint64_t CreateCommitTimeMs(const std::map<std::string, NamespaceView>& views) const;
 
   // Returns a view of the current position of `shard`, without an id and a lease.
   pb::View CreateView(const ShardLeader& shard) const;

@@ -6,6 +6,7 @@
 #include <iterator>
 #include <map>
 #include <set>
+#include <span>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -24,14 +25,21 @@ constexpr Duration kExpiryStepTimeout = 10s;
 constexpr size_t kMaxReadingExpirerCount = 64;
 // About a tenth of the largest run, which bounds both the memory and the scans of a run.
 constexpr size_t kMaxExpiriesPerScan = 8192;
+constexpr size_t kMaxTtlStartsPerRead = 32768;
 
 using NameList = std::vector<std::string>;
 
+struct NameOrder {
+  bool operator()(const PartPointer& first, const PartPointer& second) const {
+    return first->name() < second->name();
+  }
+};
+
 // The present by the clocks that end a TTL.
 struct ExpiryTime {
-  // One wrong clock expires nothing. After a jump, the backdated parts must be marked first.
+  // One wrong clock expires nothing.
   explicit ExpiryTime(const PoolAccess& pool)
-      : wall_time_ms(pool.clocks.has_jump() ? 0 : pool.clocks.GetLowerBoundMs()),
+      : wall_time_ms(pool.clocks.GetLowerBoundMs()),
         raw_time(pool.runtime.GetRawTime()) {}
 
   uint64_t wall_time_ms;
@@ -44,8 +52,7 @@ bool IsPartDue(ShardLeader& shard, const PartPointer& part, const ExpiryTime& no
   }
   const PartFields fields = part->GetFields();
   return shard.ttl_timers().HasEnded(fields, now.raw_time) ||
-         (fields.GetExpiryTimeMs() <= now.wall_time_ms &&
-          !shard.ttl_timers().backdated_names().contains(fields.name));
+         (!fields.is_ttl_pending && fields.GetExpiryTimeMs() <= now.wall_time_ms);
 }
 
 // A try that has read a part relies on it until its resolution (S40).
@@ -87,7 +94,7 @@ void AppendRemovals(LogSession& session, ShardLeader& shard, const NameList& nam
         draft.Remove(name);
       }
     }
-    draft.MoveChangesTo(record.changes, time_ms, session.tuning().max_parts_per_change);
+    draft.MoveChangesTo(record.changes, shard.CreateCommitTimeMs(), session.tuning().max_parts_per_change);
   }
   const OperationId id = OperationId::Create(time_ms, runtime.GenerateBytes<16>());
   for (Change& change : record.changes) {
@@ -98,57 +105,66 @@ void AppendRemovals(LogSession& session, ShardLeader& shard, const NameList& nam
   session.Append(std::move(record));
 }
 
-// S83: the changes since the jump may have happened at any time up to the present.
-void RecordClockJump(LogSession& session, const WallClocks::Jump& jump) {
-  session.pool().runtime.Count<"node.clock_jumps">();
-  Record record;
-  for (const auto& [id, shard] : session.shards()) {
-    shard->ttl_timers().MarkBackdatedSince(jump.start_time);
-    if (shard->state().timeline().GetLastTimeMs() >= jump.min_time_ms) {
-      pb::Change& header = record.changes.emplace_back(shard->CreateChange()).header;
-      header.set_is_relocation(true);
-      header.set_time_ms(jump.min_time_ms);
-      header.set_own_time_ms(session.pool().clocks.GetMaxTimeMs() + WallClocks::kMaxLagMs / 2);
-    }
-  }
-  if (!record.changes.empty()) {
-    session.Append(std::move(record));
-  }
+// Returns the resident part if its TTL is pending and its name is unlocked.
+PartPointer FindPendingPart(const ShardLeader& shard, std::string_view name) {
+  PartPointer part = shard.state().part_table().FindResident(name);
+  return part != nullptr && part->GetFields().is_ttl_pending && !IsNameLocked(shard, name) ? part
+                                                                                           : nullptr;
 }
 
-// Logs a later start for the unlocked backdated TTLs, unless it leaves `blocks` incomplete. Returns
-// true if it has filled its change, so that more may remain.
-bool AppendTtlRestarts(LogSession& session, ShardLeader& shard, BlockSet& blocks) {
-  auto& backdated_names = shard.ttl_timers().backdated_names();
-  NameList names;
-  const auto is_full = [&] { return std::ssize(names) >= session.tuning().max_parts_per_change; };
+// Requires that the store has answered a request that was sent after `parts` were bound.
+void AppendTtlStarts(LogSession& session, ShardLeader& shard, std::span<const PartPointer> parts) {
   Change change = shard.CreateChange();
-  for (auto name = backdated_names.begin(); name != backdated_names.end() && !is_full(); ++name) {
-    if (IsNameLocked(shard, *name)) {
-      continue;
-    }
-    if (const PartPointer part = shard.state().FindPart(names.emplace_back(*name), blocks);
-        part != nullptr && part->GetFields().ttl_ms > 0) {
+  for (const PartPointer& part : parts) {
+    if (FindPendingPart(shard, part->name()) == part) {
       PartFields fields = part->GetFields();
-      fields.StartTtl(std::max(fields.commit_time_ms + fields.ttl_delay_ms,
-                               session.pool().clocks.GetUpperBoundMs()));
+      fields.StartTtl(session.pool().clocks.GetUpperBoundMs());
+      fields.is_ttl_pending = false;
       change.removed.push_back(part);
       change.added.push_back(SerializePart(fields));
     }
   }
-  if (!blocks.is_complete()) {
-    return false;
-  }
-  for (const std::string& name : names) {
-    backdated_names.erase(name);
-  }
   if (!change.added.empty()) {
-    session.pool().runtime.Count<"node.ttls_restarted">(change.added.size());
+    session.pool().runtime.Count<"node.ttls_started">(change.added.size());
     change.header.set_is_relocation(true);
     change.header.set_time_ms(session.retention().CreateTimestampMs());
     session.Append({.changes = {std::move(change)}});
   }
-  return is_full();
+}
+
+// Logs the starts of the TTLs that are pending now, except for locked names.
+Task<Status> StartTtls(LogSession& session, ShardLeaderPointer shard, TimePoint deadline) {
+  std::set<PartPointer, NameOrder> unique_parts;  // A dropped part may have a second entry.
+  for (const auto& [time_ms, name] : shard->state().expiry_index().pending_entries()) {
+    if (PartPointer part = FindPendingPart(*shard, name)) {
+      unique_parts.insert(std::move(part));
+    }
+    if (unique_parts.size() >= kMaxTtlStartsPerRead) {
+      break;
+    }
+  }
+  if (unique_parts.empty()) {
+    co_return Status();
+  }
+  const std::vector<PartPointer> parts(unique_parts.begin(), unique_parts.end());
+  const TimePoint start_time = session.pool().runtime.GetTime();
+  DEED_CO_RETURN_IF_ERROR(co_await session.head().ProveOpen(deadline));
+  if (!session.pool().clocks.HasReadingSince(start_time)) {
+    co_return MakeError(StatusCode::kUnavailable, "the store's reply has no Date header");
+  }
+  for (std::span rest(parts); !rest.empty();) {
+    if (session.Find(shard->id()) != shard || !session.CanAppend(shard->id())) {
+      co_return MakeError(StatusCode::kUnavailable, "the leader has changed, or is busy");
+    }
+    const size_t count = std::min<size_t>(rest.size(), session.tuning().max_parts_per_change);
+    AppendTtlStarts(session, *shard, std::exchange(rest, rest.subspan(count)).first(count));
+    co_await Sleep(session.pool().runtime, Duration::zero());
+  }
+  co_return co_await session.writer().WaitUntilEffective(shard->appended_position(), deadline);
+}
+
+bool HasPendingTtls(const ShardLeader& shard) {
+  return !shard.state().expiry_index().pending_entries().empty();
 }
 
 // The next parts of one catalog run that expire, unless they have been replaced.
@@ -173,22 +189,19 @@ class ShardExpirer {
 
   bool IsLed() const { return session_->Find(shard_->id()) == shard_; }
 
+  // The next pass repeats a failed one.
   void StartPassIfIdle() {
-    if (task_.size() == 0) {
-      task_.Spawn(RunPass());
+    const TimePoint deadline = pool_.runtime.GetTime() + kExpiryStepTimeout;
+    if (starts_.size() == 0 && HasPendingTtls(*shard_)) {
+      SpawnFuture(starts_, StartTtls(*session_, shard_, deadline));
+    }
+    if (removals_.size() == 0 && MayHaveDueParts(*session_, *shard_)) {
+      SpawnFuture(removals_, RemoveExpiredParts(deadline));
     }
   }
 
  private:
   using RunKey = std::pair<uint64_t, std::string>;  // The tier, and the span of the first copy.
-
-  Task<> RunPass() {  // The next pass repeats a failed one.
-    const TimePoint deadline = pool_.runtime.GetTime() + kExpiryStepTimeout;
-    std::ignore = co_await RestartBackdatedTtls(deadline);
-    if (session_->retention().is_server()) {
-      std::ignore = co_await RemoveExpiredParts(deadline);
-    }
-  }
 
   bool CanAppend() const {
     return IsLed() && session_->CanAppend(shard_->id()) &&
@@ -213,23 +226,6 @@ class ShardExpirer {
   Task<Status> WaitForRecords(TimePoint deadline) {
     co_await Sleep(pool_.runtime, Duration::zero());
     co_return co_await session_->writer().WaitUntilEffective(shard_->appended_position(), deadline);
-  }
-
-  Task<Status> RestartBackdatedTtls(TimePoint deadline) {
-    auto& backdated_names = shard_->ttl_timers().backdated_names();
-    for (BlockSet blocks(&reader_.cache()); !backdated_names.empty() && CanAppend();) {
-      const bool has_more = AppendTtlRestarts(*session_, *shard_, blocks);
-      if (!blocks.is_complete()) {
-        DEED_CO_RETURN_IF_ERROR(co_await RunRead(reader_.ReadMissingBlocks(blocks, deadline)));
-        continue;
-      }
-      if (!has_more) {
-        break;
-      }
-      DEED_CO_RETURN_IF_ERROR(co_await WaitForRecords(deadline));
-      blocks = BlockSet(&reader_.cache());
-    }
-    co_return Status();
   }
 
   Task<Status> RemoveExpiredParts(TimePoint deadline) {
@@ -299,6 +295,11 @@ class ShardExpirer {
     co_return Status();
   }
 
+  bool HasStartedTtl(std::string_view name) const {
+    const PartPointer part = shard_->state().part_table().FindResident(name);
+    return part != nullptr && !part->GetFields().is_ttl_pending;
+  }
+
   // Returns unlocked names that may be due. The resident ones come first, since they need no read.
   NameList ListCandidates(const ExpiryTime& now) const {
     NameList names;
@@ -306,9 +307,7 @@ class ShardExpirer {
       for (auto entry = entries.begin();
            entry != entries.end() && entry->first <= max_time && !IsFull(names); ++entry) {
         // The index keeps the parts of a deferred drop until their purge (S37).
-        if ((!is_resident || shard_->state().part_table().FindResident(entry->second) != nullptr) &&
-            !IsNameLocked(*shard_, entry->second) &&
-            !shard_->ttl_timers().backdated_names().contains(entry->second)) {
+        if ((!is_resident || HasStartedTtl(entry->second)) && !IsNameLocked(*shard_, entry->second)) {
           names.emplace_back(entry->second);
         }
       }
@@ -346,7 +345,8 @@ class ShardExpirer {
   const ShardLeaderPointer shard_;
   PoolAccess& pool_ = session_->pool();
   std::map<RunKey, RunExpiries> runs_;  // Those whose first expiry has passed.
-  TaskScope task_{pool_.runtime};
+  TaskScope starts_{pool_.runtime};
+  TaskScope removals_{pool_.runtime};
 };
 
 }  // namespace
@@ -358,49 +358,37 @@ Task<> ExpireParts(PoolAccess& pool, OwnLog& own_log) {
     co_await Sleep(pool.runtime, kExpiryInterval);
     const SessionPointer session = own_log.GetSession();
     std::erase_if(expirers, [](const auto& entry) { return !entry.second.IsLed(); });
-    if (session == nullptr || (pool.clocks.has_jump() && session->is_busy())) {
+    if (session == nullptr) {
       continue;
-    }
-    if (const std::optional<WallClocks::Jump> jump = pool.clocks.TakeJump()) {
-      RecordClockJump(*session, *jump);
     }
     std::erase_if(session->expiring_shards(), [&](const ShardId& id) {
       const ShardLeaderPointer shard = session->Find(id);
       if (shard == nullptr || IsInternalNamespace(id.namespace_name())) {
         return true;
       }
-      TtlTimers& timers = shard->ttl_timers();
-      timers.ForgetBindingsBefore(pool.clocks.GetVerificationTime());
-      if (MayHaveDueParts(*session, *shard) || !timers.backdated_names().empty()) {
+      if (MayHaveDueParts(*session, *shard) || HasPendingTtls(*shard)) {
         expirers.try_emplace(id, own_log.catalog_reader(), reader_count, session, shard)
             .first->second.StartPassIfIdle();
         return false;
       }
       expirers.erase(id);
-      return shard->state().GetMinExpiryTimeMs() == UINT64_MAX && timers.ends().empty();
+      return shard->state().GetMinExpiryTimeMs() == UINT64_MAX && shard->ttl_timers().ends().empty();
     });
   }
 }
 
-Task<Status> CorrectBackdatedTimes(LogSession& session, TimePoint deadline) {
-  while (session.is_busy()) {
-    DEED_CO_RETURN_IF_ERROR(co_await session.WaitUntilIdle(deadline));
+Task<> StartPendingTtls(OwnLog& own_log, TimePoint deadline) {
+  const SessionPointer session = own_log.GetSession();
+  if (session == nullptr) {
+    co_return;
   }
-  if (!session.IsServing()) {  // The jump is left to the node's current session.
-    co_return Status();
-  }
-  if (const std::optional<WallClocks::Jump> jump = session.pool().clocks.TakeJump()) {
-    RecordClockJump(session, *jump);
-  }
-  for (const auto& [id, shard] : session.shards()) {
-    if (!shard->ttl_timers().backdated_names().empty() && session.CanAppend(id) &&
-        !shard->gate().IsPaused(session.pool().runtime.GetTime())) {
-      BlockSet blocks(&session.GetCatalogCache());
-      AppendTtlRestarts(session, *shard, blocks);  // ExpireParts restarts the others.
+  TaskScope starts(session->pool().runtime);
+  for (const ShardId& id : session->expiring_shards()) {
+    if (ShardLeaderPointer shard = session->Find(id); shard != nullptr && HasPendingTtls(*shard)) {
+      SpawnFuture(starts, StartTtls(*session, std::move(shard), deadline));
     }
   }
-  LogWriter& writer = session.writer();
-  co_return co_await writer.WaitUntilEffective(writer.GetAppendedPosition(), deadline);
+  co_await starts.Join();
 }
 
 bool MayHaveDueParts(LogSession& session, const ShardLeader& shard) {

@@ -6,7 +6,6 @@
 #include <string>
 
 #include "leader/log_session.h"
-#include "leader/part_expirer.h"
 
 namespace deed {
 
@@ -20,8 +19,7 @@ struct RequiredProof {
     const pb::Receipt& receipt = reply.receipt();
     const bool is_in_open_batch = receipt.has_slot() && receipt.slot().attempt_id().empty();
     return {session, session->GetOutcomePosition(home, reply), deadline,
-            is_in_open_batch ? session->open_attempt_id() : nullptr,
-            GetClockOffsetMs(*session, session->pool().clocks.GetUpperBoundMs())};
+            is_in_open_batch ? session->open_attempt_id() : nullptr};
   }
 
   bool IsNeeded() const { return session != nullptr; }
@@ -42,27 +40,13 @@ struct RequiredProof {
   uint64_t position = 0;
   TimePoint deadline;
   std::shared_ptr<const std::string> attempt_id;
-  int64_t max_clock_offset_ms = 0;  // A bound of the true time minus the monotonic clock.
   // For a transaction across shards: is set once all of them have applied it (S47).
   std::optional<Future<Status>> resolution = std::nullopt;
 
  private:
-  static constexpr int64_t kClockJitterMs = 100;  // The two clocks are read one after the other.
-
-  static int64_t GetClockOffsetMs(LogSession& session, uint64_t time_ms) {
-    return static_cast<int64_t>(time_ms) -
-           session.pool().runtime.GetTime().time_since_epoch() / 1ms;
-  }
-
   Task<Status> WaitForPosition() const {
-    DEED_CO_RETURN_IF_ERROR(co_await session->writer().WaitUntilEffective(
-        position, deadline, LogWriter::RejectionPolicy::kReturnError));
-    // S83: the store's replies show whether a pause of this machine has backdated the operation.
-    if (GetClockOffsetMs(*session, session->pool().clocks.GetMaxTimeMs()) >
-        max_clock_offset_ms + kClockJitterMs) {
-      co_return co_await CorrectBackdatedTimes(*session, deadline);
-    }
-    co_return Status();
+    return session->writer().WaitUntilEffective(position, deadline,
+                                                LogWriter::RejectionPolicy::kReturnError);
   }
 
   Task<Status> WaitWithResolution(Future<Status> result) const {

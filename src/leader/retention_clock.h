@@ -6,7 +6,6 @@
 
 #include "attempt/wall_clocks.h"
 #include "deed/options.h"
-#include "leader/clock_offset.h"
 #include "runtime/runtime.h"
 
 namespace deed {
@@ -32,25 +31,10 @@ class RetentionClock {
   // Returns the wall clock for the timestamp of a removal. The clock may jump forward again before
   // the next call of GetTimeMs, so this records its offset too.
   uint64_t CreateTimestampMs() {
-    const TimePoint start_time = runtime_.GetRawTime();
     const uint64_t wall_time_ms = clocks_.GetCorrectedTimeMs();
-    const TimePoint end_time = runtime_.GetRawTime();
     min_offset_ms_ = std::min(min_offset_ms_, GetOffsetMs(wall_time_ms));
-    if (last_timestamp_ms_ > 0) {
-      const Duration drift =
-          GetMaxDrift(end_time.time_since_epoch()) - GetMaxDrift(last_raw_time_.time_since_epoch());
-      timestamp_offset_ = {timestamp_offset_.min - drift, timestamp_offset_.max + drift};
-    }
-    last_raw_time_ = end_time;
-    if (!timestamp_offset_.Narrow(
-            ClockOffset::Measure(wall_time_ms, start_time, wall_time_ms, end_time))) {
-      step_time_ms_ = std::max({step_time_ms_, last_timestamp_ms_, wall_time_ms});
-    }
-    return last_timestamp_ms_ = wall_time_ms;
+    return wall_time_ms;
   }
-
-  // The timestamps above this one follow the raw monotonic clock within GetMaxDrift (S91).
-  uint64_t step_time_ms() const { return step_time_ms_; }
 
   // Returns the wall-clock time before which the replaced versions of a shard are expired. Those
   // from before its `adoption_time` have the times of other nodes' clocks, so they get an allowance
@@ -107,10 +91,6 @@ class RetentionClock {
   TimePoint window_start_time_;
   int64_t min_offset_ms_;
   int64_t previous_min_offset_ms_;
-  ClockOffset timestamp_offset_;  // From the raw monotonic clock at `last_raw_time_`.
-  TimePoint last_raw_time_;
-  uint64_t last_timestamp_ms_ = 0;
-  uint64_t step_time_ms_ = 0;
 };
 
 }  // namespace deed

@@ -33,7 +33,6 @@ ShardLeader::ShardLeader(ShardReplica replica, uint64_t term, RetentionClock& re
                          TimePoint now)
     : replica_(std::move(replica)), retention_(retention), adoption_time_(now) {
   replica_.Promote(term);
-  ttl_timers().backdated_names() = replica_.TakeBackdatedNames();
   if (state().lineage().HasOldLogs()) {  // A command ends before its periodic call.
     ExpireRemovals();
   }
@@ -113,9 +112,6 @@ ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request,
 }
 
 pb::Reply ShardLeader::AnswerListing(const pb::Request::List& list, BlockSet& blocks) const {
-  if (list.has_max_time_ms()) {  // The recent removals lack the times of their transactions.
-    return AnswerList(state(), list, {GetMinHistoryTimeMs()}, blocks);
-  }
   pb::Reply reply = AnswerList(
       state(), list, {GetMinHistoryTimeMs(), recent_removals_.max_uncached_position()}, blocks);
   if (reply.has_listing() && !reply.listing().is_from_view()) {
@@ -159,16 +155,6 @@ void ShardLeader::RecordProof(const pb::Reply& reply) {
   proven_index_ = std::max(
       {proven_index_, reply.listing().position().index(), reply.shard().position().index()});
   DEED_CHECK(proven_index_ <= state().last_index());
-}
-
-// The transactions with timestamps of other clocks precede `time_ms` by those and by this one.
-bool ShardLeader::HasSteadyClockAt(uint64_t time_ms) const {
-  const uint64_t earlier_terms_ms = std::min(adopted_time_ms_ + Timeline::kMaxSkewMs,
-                                             std::max(adopted_time_ms_, adoption_timestamp_ms_));
-  return std::max({earlier_terms_ms, state().timeline().max_future_time_ms(),
-                   retention_.step_time_ms()}) +
-             kCommitWait / 1ms <
-         time_ms;
 }
 
 uint64_t ShardLeader::GetMinHistoryTimeMs() const {

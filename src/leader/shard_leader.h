@@ -10,7 +10,6 @@
 #include "catalog/purge_plan.h"
 #include "format/peer.pb.h"
 #include "leader/change_tap.h"
-#include "leader/condition_times.h"
 #include "leader/load_meter.h"
 #include "leader/recent_removals.h"
 #include "leader/retention_clock.h"
@@ -110,8 +109,10 @@ class ShardLeader {
                                      std::min(adoption_timestamp_ms_, adopted_time_ms_));
   }
 
-  // See ClockEvidence.is_steady.
-  bool HasSteadyClockAt(uint64_t time_ms) const;
+  // Returns the commit time for a transaction that changes only this shard (S260).
+  uint64_t CreateCommitTimeMs() const {
+    return state().timeline().GetNextCommitTimeMs(retention_.CreateTimestampMs());
+  }
 
   // Notes that a snapshot copies the current parts. Only the repacker uses this hint, so it is not
   // logged.
@@ -126,7 +127,6 @@ class ShardLeader {
   LoadMeter& load() { return load_; }
   ShardControl& control() { return control_; }
   const ShardControl& control() const { return control_; }
-  ConditionTimes& condition_times() { return condition_times_; }
   TtlTimers& ttl_timers() { return ttl_timers_; }
   const TtlTimers& ttl_timers() const { return ttl_timers_; }
   WriteGate& gate() { return gate_; }
@@ -168,7 +168,6 @@ class ShardLeader {
   ShardControl control_{namespace_name(), state()};
   WriteGate gate_{control_};
   ShardViews views_{state()};
-  ConditionTimes condition_times_{std::max(adopted_time_ms_, adoption_timestamp_ms_)};
   std::set<uint64_t> active_try_ids_;
   TtlTimers ttl_timers_;
   LoadMeter load_;

@@ -1,13 +1,14 @@
 #include "leader/ttl_timers.h"
 
-#include "leader/clock_offset.h"
-
 namespace deed {
 namespace {
 
 constexpr size_t kMaxTotalTimerBytes = size_t{8} << 20;
 // A shard keeps these whatever the other shards hold.
 constexpr size_t kMinTimerCount = 8;
+
+// The raw monotonic clock may be fast by 300 ppm.
+Duration GetMaxDrift(Duration duration) { return duration / 10'000 * 3; }
 
 size_t EstimateTimerBytes(std::string_view name) { return 256 + name.size(); }
 
@@ -44,19 +45,6 @@ bool TtlTimers::HasEnded(const PartFields& part, TimePoint raw_time) const {
   return entry != timers_.end() && entry->second.end_time <= raw_time &&
          entry->second.operation_id == part.operation_id &&
          entry->second.commit_time_ms == part.commit_time_ms && entry->second.ttl_ms == part.ttl_ms;
-}
-
-void TtlTimers::ForgetBindingsBefore(TimePoint time) {
-  while (!bindings_.empty() && bindings_.front().first < time) {
-    bindings_.pop_front();
-  }
-}
-
-void TtlTimers::MarkBackdatedSince(TimePoint time) {
-  ForgetBindingsBefore(time);
-  for (auto& [binding_time, name] : std::exchange(bindings_, {})) {
-    backdated_names_.insert(std::move(name));
-  }
 }
 
 }  // namespace deed

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <list>
 #include <map>
 #include <memory>
 #include <set>
@@ -37,14 +36,6 @@ class TtlTimers {
   bool HasEnded(const PartFields& part, TimePoint raw_time) const;
   const Ends& ends() const { return ends_; }
 
-  // Records that a part with a TTL was bound, by clocks that no later reply has confirmed yet.
-  void RecordBinding(std::string_view name, TimePoint time) { bindings_.emplace_back(time, name); }
-  void ForgetBindingsBefore(TimePoint time);
-  // Adds the names that were bound from `time` on to `backdated_names`.
-  void MarkBackdatedSince(TimePoint time);
-  // Their stored expiry times may be too early. The caller erases those that it has corrected.
-  std::set<std::string, std::less<>>& backdated_names() { return backdated_names_; }
-
  private:
   struct Timer {
     TimePoint end_time;
@@ -57,8 +48,6 @@ class TtlTimers {
   std::shared_ptr<size_t> total_bytes_ = std::make_shared<size_t>();
   std::map<std::string, Timer, std::less<>> timers_;
   Ends ends_;  // The names point into `timers_`.
-  std::list<std::pair<TimePoint, std::string>> bindings_;
-  std::set<std::string, std::less<>> backdated_names_;
 };
 
 }  // namespace deed

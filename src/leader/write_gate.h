@@ -33,6 +33,8 @@ class WriteGate {
 
   // The time of the latest search for a cut that some leader publishes (S46).
   std::optional<TimePoint>& last_publication_time() { return last_publication_time_; }
+  // The version index of the shard in that cut, or 0 if a further cut is needed (S262).
+  uint64_t& published_index() { return published_index_; }
 
   NamespaceFence& fence() { return fence_; }
   WriteHistory& write_history() { return write_history_; }
@@ -52,6 +54,7 @@ class WriteGate {
   TimePoint drain_end_time_ = TimePoint::min();
   bool has_refused_lock_ = false;  // During the latest drain.
   std::optional<TimePoint> last_publication_time_;
+  uint64_t published_index_ = 0;
   NamespaceFence fence_;
   WriteHistory write_history_;
   Condition changed_;

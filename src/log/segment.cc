@@ -11,9 +11,6 @@ namespace {
 // Parsing this much takes about a millisecond.
 constexpr size_t kMinOffloadedBytes = size_t{512} << 10;
 
-// S83: the timestamps of a leader are within about 2 s of the store's clock.
-constexpr uint64_t kMinLateWriteDelayMs = 3000;
-
 Result<SlotObject> ParseSlot(const ObjectId& id, const ObjectMetadata& object) {
   if (object.trailer.kind == ObjectKind::kSeal) {
     pb::Seal seal;
@@ -52,13 +49,6 @@ Result<std::shared_ptr<pb::Segment>> ParseSegment(const ObjectId& id,
   }
   if (const Status status = ExpandSpanMappings(*segment); !status.ok()) {
     return AddContext(status, key);
-  }
-  const auto is_written_late = [&](const pb::Change& change) {
-    return change.last_index() > 0 && !change.is_purge() && change.time_ms() > 0 &&
-           change.time_ms() + kMinLateWriteDelayMs < object.modified_time_ms;
-  };
-  if (std::ranges::any_of(segment->changes(), is_written_late)) {
-    segment->set_late_write_time_ms(object.modified_time_ms);
   }
   return segment;
 }

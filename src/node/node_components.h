@@ -14,7 +14,6 @@
 #include "node/node_tuning.h"
 #include "peer/request_statistics.h"
 #include "placement/fleet.h"
-#include "routing/clocks/clock_monitor.h"
 #include "routing/outcomes/outcome_client.h"
 #include "routing/peer_service.h"
 #include "routing/reads/cut_publisher.h"
@@ -106,7 +105,6 @@ struct NodeComponents {
                          tails, directory, outcomes,       router};
   ShardedReader sharded_reader{runtime, tuning.sharding, shard_maps, reader};
   CutPublisher cut_publisher{pool, tuning.sharding, own_log, shard_maps, sharded_reader};
-  ClockMonitor clock_monitor{runtime, own_log, peers, directory};
   PartDecoder part_decoder{runtime, tuning.routing};
   PartLister lister{runtime, settings.pool_id(), tuning.routing, reader, sharded_reader};
   ViewClient views{runtime, settings.pool_id(), shard_maps, shard_caller, sharded_reader};

@@ -198,7 +198,6 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
     DEED_CO_RETURN_IF_ERROR((co_await components_->own_log.WaitForSession(deadline)).status());
     co_await components_->placement_service.Start();
     components_->resharding.Spawn(components_->cut_publisher.Run());
-    components_->resharding.Spawn(components_->clock_monitor.Run());
   }
   if (options.mode == NodeMode::kServer && options.collector.is_enabled) {
     components_->collector = components_->CreateCollector();
@@ -282,6 +281,7 @@ Task<> NodeCore::Close(TimePoint deadline) {
   components_->resharding.CancelAll();
   const TimePoint now = components_->runtime.GetTime();
   co_await components_->intent_resolver.Finish(now + (deadline - now) / 4);
+  co_await StartPendingTtls(components_->own_log, now + (deadline - now) / 2);
   if (NodeComponents& node = *components_; node.identity.mode == NodeMode::kTransient) {
     co_await HandOverShardsWithTtls(node.pool, node.settings.member_shard_count(), node.identity,
                                     node.own_log, node.peers, now + (deadline - now) / 2);

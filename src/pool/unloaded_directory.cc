@@ -52,7 +52,9 @@ std::optional<UnloadedEntry> CreateUnloadedEntry(const ShardId& shard, uint64_t 
   if (const uint64_t expiry_time_ms = state.GetMinExpiryTimeMs();
       expiry_time_ms != UINT64_MAX && !IsInternalNamespace(shard.namespace_name())) {
     const uint64_t time_ms =
-        std::max(now_ms, GetExpiryWakeTimeMs(expiry_time_ms, receipt_retention_ms));
+        state.expiry_index().pending_entries().empty()
+            ? std::max(now_ms, GetExpiryWakeTimeMs(expiry_time_ms, receipt_retention_ms))
+            : now_ms;
     entry.set_wake_time_ms(entry.wake_time_ms() == 0 ? time_ms
                                                      : std::min(entry.wake_time_ms(), time_ms));
   }

@@ -155,7 +155,7 @@ std::map<uint64_t, LogId> MoveRepair::ListUndecidedTries() const {
   return logs;
 }
 
-// The moves of one namespace have rising times (S69).
+// The moves of one namespace have rising times (S260).
 std::vector<const MoveTry*> MoveRepair::ListCommittedMoves() const {
   std::vector<const MoveTry*> moves;
   for (const auto& [try_id, move] : evidence_.tries()) {

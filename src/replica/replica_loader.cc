@@ -18,27 +18,6 @@ namespace {
 
 constexpr Duration kStallTimeout = 120s;
 
-bool HasClockJump(const SegmentPointer& segment) {
-  return std::ranges::any_of(segment->changes(), [](const pb::Change& change) {
-    return change.last_index() == 0 && change.own_time_ms() > 0;
-  });
-}
-
-// S83. A late write was either slow, or has followed a pause that stopped its leader's clocks. Only
-// its reply tells that leader which, and a pause then gets a record. Its TTLs are restarted later.
-void RecordBackdatedWrites(const std::vector<SegmentPointer>& segments, ShardReplica& replica) {
-  auto late_segments = segments | std::views::filter([](const SegmentPointer& segment) {
-                         return segment->late_write_time_ms() > 0;
-                       });
-  if (!late_segments.empty() &&
-      (late_segments.back()->slot().sequence() >= segments.back()->durable_position() ||
-       std::ranges::any_of(segments, HasClockJump))) {
-    for (const SegmentPointer& segment : late_segments) {
-      replica.RecordLateWrite(*segment);
-    }
-  }
-}
-
 }  // namespace
 
 ReplicaLoader::ReplicaLoader(PoolAccess& pool, LogTailCache& tails, ShardId shard)
@@ -287,7 +266,6 @@ Task<Status> ReplicaLoader::LoadTerm(ShardReplica& replica, uint64_t term, const
   }
   replica.PassCheckpoint(view.checkpoint->position(), /*is_released=*/false);
   DEED_CO_RETURN_IF_ERROR(co_await LoadSegments(pool_.runtime, view.segments, replica));
-  RecordBackdatedWrites(view.segments, replica);
   co_return Status();
 }
 

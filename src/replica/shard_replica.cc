@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "attempt/wall_clocks.h"
 #include "base/bytes.h"
 #include "base/errors.h"
 #include "catalog/internal_parts.h"
@@ -303,26 +302,6 @@ Status ShardReplica::ApplySegment(const pb::Segment& segment) {
   }
   position_ = sequence + 1;
   return {};
-}
-
-void ShardReplica::RecordLateWrite(const pb::Segment& segment) {
-  DEED_CHECK(role_ == Role::kFollower);
-  const uint64_t write_time_ms = segment.late_write_time_ms();
-  for (const pb::Change& change : segment.changes()) {
-    if (change.term() != term_ || change.namespace_name() != id_.namespace_name() ||
-        change.last_index() == 0 || change.is_purge() || change.time_ms() == 0) {
-      continue;
-    }
-    state_.RecordDispute(change.time_ms(), write_time_ms + WallClocks::kMaxLagMs / 2);
-    for (const pb::Part& added : change.added()) {
-      // The leader may have restarted the TTL.
-      if (const PartPointer part = state_.part_table().FindResident(added.name());
-          added.ttl_ms() > 0 && part != nullptr &&
-          part->GetFields().GetExpiryTimeMs() < write_time_ms + added.ttl_ms()) {
-        backdated_names_.insert(added.name());
-      }
-    }
-  }
 }
 
 std::vector<std::string> ShardReplica::TakeTailNames(uint64_t first_sequence) {

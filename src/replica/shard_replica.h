@@ -49,12 +49,6 @@ class ShardReplica {
   Status ReplaceRuns(std::vector<PartPointer> parts);
   // Applies the changes of the current term, unless the cursor has passed `segment`.
   Status ApplySegment(const pb::Segment& segment);
-  // S83. Treats the timestamps in `segment`, which is applied and was written late, as backdated.
-  void RecordLateWrite(const pb::Segment& segment);
-  // Returns the names to which such segments have given a TTL, and forgets them.
-  std::set<std::string, std::less<>> TakeBackdatedNames() {
-    return std::exchange(backdated_names_, {});
-  }
   // Returns the names that segments from `first_sequence` on added or removed, and forgets all such
   // names. Until PassCheckpoint, a piece that removes one of them adds no shadow.
   std::vector<std::string> TakeTailNames(uint64_t first_sequence);
@@ -96,7 +90,6 @@ class ShardReplica {
   // numbers. The next delta may overlap these segments.
   std::vector<std::pair<uint64_t, std::string>> tail_names_;
   absl::flat_hash_set<std::string> overlapping_names_;  // See TakeTailNames.
-  std::set<std::string, std::less<>> backdated_names_;
 };
 
 }  // namespace deed

@@ -6,7 +6,6 @@
 #   outcomes/  Waits and aborts, and the search for receipts
 #   reads/     Resolves and listings
 #   views/     Views, and the revisions of earlier times
-#   clocks/    The comparison of the clocks of a split namespace
 deed_add_layer(routing deed_sharding)
 file(GLOB job_sources CONFIGURE_DEPENDS */*.cc)
 target_sources(deed_routing PRIVATE ${job_sources})

@@ -14,28 +14,17 @@
 namespace deed {
 namespace {
 
-Task<Result<bool>> IsModifiedSince(const S3Call& call, const S3ObjectInfo& info, int64_t time_s) {
-  if (std::cmp_greater_equal(info.modified_time_ms / 1000, time_s)) {
-    co_return std::cmp_greater(info.modified_time_ms / 1000, time_s);
-  }
-  const uint64_t date_ms = std::min(time_s, INT64_MAX / 1000) * 1000;
-  co_return co_await call.backend.MayFollowLaterDate(call.request, info, date_ms);
-}
-
 // Returns whether the object is the one that the ETags or the date in these headers describe.
 // Returns nullopt without a valid condition.
-Task<Result<std::optional<bool>>> EvaluateCondition(const S3Call& call, const S3ObjectInfo& info,
-                                                    std::string_view etag_header_name,
-                                                    std::string_view date_header_name) {
+std::optional<bool> EvaluateCondition(const S3Call& call, const S3ObjectInfo& info,
+                                      std::string_view etag_header_name,
+                                      std::string_view date_header_name) {
   if (const std::optional<std::string_view> etags = call.FindHeader(etag_header_name)) {
-    co_return std::optional(MatchesEtagList(*etags, info.etag));
+    return MatchesEtagList(*etags, info.etag);
   }
-  const std::optional<int64_t> time_s = call.FindHeader(date_header_name).and_then(ParseHttpDate);
-  if (!time_s) {
-    co_return std::optional<bool>();
-  }
-  DEED_CO_ASSIGN_OR_RETURN(const bool is_modified, co_await IsModifiedSince(call, info, *time_s));
-  co_return std::optional(!is_modified);
+  return call.FindHeader(date_header_name).and_then(ParseHttpDate).transform([&](int64_t time_s) {
+    return std::cmp_less_equal(info.modified_time_ms / 1000, time_s);
+  });
 }
 
 HttpHeaders BuildObjectHeaders(const S3ObjectInfo& info) {
@@ -155,18 +144,14 @@ Task<Status> HandleGetObject(const S3Call& call) {
     range.reset();
     DEED_CO_ASSIGN_OR_RETURN(object, co_await call.backend.GetObject(call.request, range));
   }
-  DEED_CO_ASSIGN_OR_RETURN(
-      const std::optional<bool> is_precondition_met,
-      co_await EvaluateCondition(call, object.info, "If-Match", "If-Unmodified-Since"));
+  const std::optional<bool> is_precondition_met = EvaluateCondition(call, object.info, "If-Match", "If-Unmodified-Since");
   if (is_precondition_met == false) {
     co_return MakeS3Error(S3ErrorCode::kPreconditionFailed,
                           "If-Match or If-Unmodified-Since does not hold");
   }
   HttpResponse response{.headers = BuildObjectHeaders(object.info)};
   DEED_CO_RETURN_IF_ERROR(OverrideHeaders(call.target, response.headers));
-  DEED_CO_ASSIGN_OR_RETURN(
-      const std::optional<bool> is_copy_current,
-      co_await EvaluateCondition(call, object.info, "If-None-Match", "If-Modified-Since"));
+  const std::optional<bool> is_copy_current = EvaluateCondition(call, object.info, "If-None-Match", "If-Modified-Since");
   if (is_copy_current == true) {
     response.status = 304;
     co_return co_await call.Respond(std::move(response));

@@ -200,14 +200,6 @@ class S3Backend {
   virtual Task<Result<S3Object>> GetObject(const S3Request& request,
                                            std::optional<ByteRange> range) = 0;
 
-  // Returns true if the object with `info` may have replaced one whose modification time was
-  // `date_ms`, although that is later than its own.
-  virtual Task<Result<bool>> MayFollowLaterDate(const S3Request& /*request*/,
-                                                const S3ObjectInfo& /*info*/,
-                                                uint64_t /*date_ms*/) {
-    co_return false;
-  }
-
   // Keeps the source's metadata if `metadata` is unset.
   virtual Task<Result<S3ObjectInfo>> CopyObject(const S3Request& request, S3CopySource source,
                                                 std::optional<HttpHeaders> metadata,

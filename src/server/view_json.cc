@@ -41,6 +41,9 @@ Json EncodeResult(const RestoreReport& report) {
                {"skipped_part_count", report.skipped_part_count},
                {"copied_part_count", report.copied_part_count},
                {"copied_bytes", report.copied_bytes}};
+  if (report.state_time_ms != 0) {
+    json["state_time_ms"] = report.state_time_ms;
+  }
   if (report.expiry_time_ms != 0) {
     json["expiry_time_ms"] = report.expiry_time_ms;
   }

@@ -10,7 +10,6 @@
 #include "base/names.h"
 #include "catalog/drop_history.h"
 #include "catalog/resolved_size.h"
-#include "catalog/timeline.h"
 #include "catalog/token_codec.h"
 #include "data/disk_cache.h"
 #include "data/part_locations.h"
@@ -310,21 +309,11 @@ Task<Result<bool>> NodeService::MayHaveNativeChange(std::string namespace_name,
     // Without both indexes, only the times remain, which are from different clocks.
     if (change.index > 0 && position != positions.end()
             ? change.index > position->second.index()
-            : change.time_ms + Timeline::kMaxSkewMs >= time_ms) {
+            : change.time_ms + 2 * WallClocks::kMaxLagMs >= time_ms) {
       co_return true;
     }
   }
   co_return false;
-}
-
-Task<Result<bool>> NodeService::MayFollowPostdatedPart(std::string namespace_name,
-                                                       uint64_t commit_time_ms, uint64_t date_ms,
-                                                       TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(const ShardDrops drops,
-                           co_await core_.ReadDrops(std::move(namespace_name), deadline));
-  co_return std::ranges::any_of(drops.postdated_ranges, [&](const auto& range) {
-    return MayFollowPostdatedTime(range, commit_time_ms, date_ms);
-  });
 }
 
 Task<Result<VersionedProperties>> NodeService::GetProperties(std::string namespace_name,

@@ -130,10 +130,6 @@ class NodeService {
   // was current at `time_ms` or later.
   Task<Result<bool>> MayHaveNativeChange(std::string namespace_name, std::string revision,
                                          uint64_t time_ms, TimePoint deadline);
-  // Returns true if a part with `commit_time_ms` may have replaced one whose commit time an error
-  // of a clock has postdated to the second from `date_ms`.
-  Task<Result<bool>> MayFollowPostdatedPart(std::string namespace_name, uint64_t commit_time_ms,
-                                            uint64_t date_ms, TimePoint deadline);
   // See ViewClient::OpenView for `reader_principal`.
   Task<Result<View>> OpenViewForCaller(OpenViewRequest request, std::string reader_principal);
   Task<Result<View>> OpenView(OpenViewRequest request);

@@ -206,7 +206,8 @@ std::optional<RestoreReport> RestoreRecord::FindEarlierPoint() const {
         (is_own || (!point && !request_.restarts)) &&
         HasPrefixWithDigest(request_.prefix, run.prefix_digest())) {
       point = {.revision = EncodeRevision(run, request_.prefix),
-               .expiry_time_ms = run.expiry_time_ms()};
+               .expiry_time_ms = run.expiry_time_ms(),
+               .state_time_ms = run.state_time_ms()};
     }
   }
   return point;
@@ -259,6 +260,7 @@ Result<pb::RestoreRun> RestoreRecord::CreateRun(const RestoreReport& point,
     }
   }
   run.set_expiry_time_ms(point.expiry_time_ms);
+  run.set_state_time_ms(point.state_time_ms);
   run.set_prefix_digest(ComputeNameDigest(request_.prefix));
   run.set_start_after_digest(ComputeNameDigest(request_.start_after));
   run.set_restarts(request_.restarts);

@@ -63,7 +63,7 @@ class RestoreRecord {
   // have discarded a part of their progress.
   Task<Status> Load();
 
-  // Returns the `revision` and `expiry_time_ms` that an earlier request has found for the same
+  // Returns the `revision` and the times that an earlier request has found for the same
   // `before` or `time_ms`, if any. Another search may give another revision.
   std::optional<RestoreReport> FindEarlierPoint() const;
 

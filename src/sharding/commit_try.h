@@ -35,7 +35,7 @@ class CommitTry {
   // For RESHARD locks, which LockShares has only queued: takes them, and reads their parts.
   Task<Status> TakeQueuedLocks(TimePoint deadline);
 
-  // S69: returns a time after those of the transactions that the locked shards have applied.
+  // S260: returns a time after those of the transactions that the locked shards have applied.
   uint64_t CreateTimestampMs() const;
 
   // Stores the intents and the staged parts. `pin` covers the references that do not come from the

@@ -158,17 +158,12 @@ Task<Status> DistributedTransaction::RunRounds(const PeerRequest& request,
                            co_await LockNamespaces(operation, namespace_names, deadline));
   AssumeLockedParts(try_.shares());
   const PartsByShard named_parts = CopyNamedParts(try_.shares());
-  // S69: later than the transactions that it has waited for.
+  // S260: later than the transactions that it has waited for.
   input.time_ms = std::max(input.time_ms, try_.CreateTimestampMs());
   DEED_CO_RETURN_IF_ERROR(co_await PlanOperation(operation, std::move(input), maps));
   DEED_CO_RETURN_IF_ERROR(CheckNoPendingJoin(operation, receipt_, try_.shares()));
   AddPartnerIds(try_.shares());
   AddRemovals(named_parts, try_.shares());
-  const bool has_lasting_condition =
-      std::ranges::any_of(operation.mutations(), HasLastingCondition);
-  for (auto& [shard, share] : try_.shares()) {
-    share.intent.set_has_lasting_condition(has_lasting_condition);
-  }
   std::optional<Epoch> pin = copy_pin;
   if (operation.has_pin()) {
     pin = std::min<Epoch>(operation.pin(), pin.value_or(operation.pin()));

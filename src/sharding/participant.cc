@@ -131,6 +131,7 @@ class Participant {
     pb::Reply reply = MakeReply(pb::Reply::OK);
     pb::ShardReply& fields = *reply.mutable_shard();
     fields.set_lock_token(token);
+    fields.set_lock_time_ms(shard_->CreateCommitTimeMs());
     *fields.mutable_properties() =
         passes_runs ? control_.properties() : SummarizeProperties(control_.properties());
     fields.mutable_position()->set_index(shard_->state().last_index());
@@ -392,12 +393,11 @@ class Participant {
     co_return co_await ServePrepare(locked.shard().lock_token());
   }
 
-  // The home has planned the try with `version` (S168), and has chosen its time without this
-  // leader's clock. That time must follow the transactions that have used the part (S169).
+  // The home has planned the try with `version` (S168), and has chosen its commit time without this
+  // shard (S260).
   bool IsExpectedPart(const pb::Part& part, const std::string& version) const {
-    const uint64_t time_ms = step_.prepare().intent().time_ms();
-    return FormatVersion(part.version()) == version && time_ms > part.commit_time_ms() &&
-           time_ms > shard_->condition_times().GetTimeMs(part.name());
+    return FormatVersion(part.version()) == version &&
+           step_.prepare().intent().time_ms() >= part.commit_time_ms();
   }
 
   Task<Result<pb::Reply>> ServePrepare(uint64_t lock_token) {
@@ -458,9 +458,6 @@ class Participant {
         runtime_.Count<"shard.ordered_resolution_waits">();
         DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
         continue;
-      }
-      if (step_.resolve_as_committed()) {
-        shard_->condition_times().RecordIntent(lock->intent);
       }
       is_appended_here = AppendResolution(lock->intent);
       if (!is_appended_here) {

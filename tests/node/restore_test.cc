@@ -1,4 +1,4 @@
-// The progress of restores (S90), and the order of a split namespace (S91), on virtual time.
+// The progress of restores (S90), and the cuts of a split namespace (S262), on virtual time.
 #include "service/restore.h"
 
 #include <fmt/core.h>
@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "catalog/drop_history.h"
+#include "catalog/token_codec.h"
 #include "catalog/view_parts.h"
 #include "catalog/view_query.h"
 #include "node/node_components.h"
@@ -1034,41 +1035,44 @@ class SplitRestoreTest : public RestoreTest {
     ASSERT_GT(cluster_.GetCounters()["shard.splits"], 0);
   }
 
-  std::vector<OperationId> PublishInSequence(int part_count) {
-    std::vector<OperationId> ids;
-    ids.reserve(part_count);
+  // Returns the number of parts of the state, which must be the first ones of PublishEachSecond.
+  int CountPartsOfState(const RestoreRequest& request) {
+    const std::optional<std::vector<std::string>> names = ListState(request);
+    EXPECT_TRUE(names);
+    for (int index = 0; names && index < std::ssize(*names); ++index) {
+      EXPECT_EQ((*names)[index], GetName(index));
+    }
+    return names ? static_cast<int>(names->size()) : -1;
+  }
+
+  // Publishes a part each second. Returns the state before each one, and the time just before it.
+  std::vector<RestoreRequest> PublishEachSecond(int part_count) {
+    std::vector<RestoreRequest> requests;
     for (int index = 0; index < part_count; ++index) {
-      ids.push_back(CommitMutations({CreatePut(GetNode(), "t", GetName(index))}));
+      const uint64_t time_ms = cluster_.runtime().GetWallTimeMs();
+      RunFor(1s);
+      requests.push_back({"t", "", CommitMutations({CreatePut(GetNode(), "t", GetName(index))})});
+      requests.push_back({"t", "", {}, time_ms});
     }
-    return ids;
+    return requests;
   }
 
-  // Publishes parts in sequence, and returns how many of the states before them are available.
-  int CountExactStates(int part_count) { return CountExactStates(PublishInSequence(part_count)); }
-
-  int CountExactStates(const std::vector<OperationId>& ids) {
-    int count = 0;
-    std::vector<std::string> expected;
-    for (int index = 0; index < std::ssize(ids); expected.push_back(GetName(index++))) {
-      if (const auto names = ListState({"t", "", ids[index]})) {
-        EXPECT_EQ(*names, expected);
-        ++count;
-      }
+  void ExpectRecentStates(const std::vector<RestoreRequest>& requests) {
+    for (int index = 0; index < std::ssize(requests); ++index) {
+      const int part_count = CountPartsOfState(requests[index]);
+      EXPECT_LE(part_count, index / 2);
+      EXPECT_GE(part_count, index / 2 - kMaxCutDelay / 1s);
     }
-    return count;
   }
+
+  static constexpr Duration kMaxCutDelay = 25s;
 };
-
-TEST_F(SplitRestoreTest, HasTheExactStateBeforeEachOperationWithEqualClocks) {
-  Split();
-  RunFor(20s);
-  EXPECT_EQ(CountExactStates(20), 20);
-}
 
 TEST_F(SplitRestoreTest, UndoOfAMergeBindsNoSourceBesideItsOutput) {
   Split();
   RunFor(20s);
   CommitMutations({CreatePut(GetNode(), "t", "p0")});
+  RunFor(kMaxCutDelay);
   const RestoreRequest request{
       .namespace_name = "t",
       .to_namespace = "t",
@@ -1150,6 +1154,7 @@ TEST_P(ConcurrentRestoreTest, RequestsBesideAWriterShareOneRevision) {
   Split();
   RunFor(20s);
   CommitMutations({CreatePut(GetNode(), "t", "p0")});
+  RunFor(kMaxCutDelay);
   const RestoreRequest request{.namespace_name = "t",
                                .to_namespace = "copy",
                                .before = CommitMutations({Remove{"t", "p0"}}),
@@ -1190,6 +1195,7 @@ TEST_F(SplitRestoreTest, ARestartWithAnotherRevisionEndsTheEarlierCall) {
     clones.emplace_back(Clone{"template", "part", GetName(index), "t"});
   }
   CommitMutations(std::move(clones));
+  RunFor(kMaxCutDelay);
   RestoreRequest request{.namespace_name = "t",
                          .to_namespace = "copy",
                          .before = CommitMutations({CreatePut(GetNode(), "t", "mistake")}),
@@ -1214,6 +1220,7 @@ TEST_F(SplitRestoreTest, ARetryBindsNothingAfterARestartWithAnotherRevision) {
   Split();
   RunFor(20s);
   CommitMutations({CreatePut(GetNode(), "t", "p0")});
+  RunFor(kMaxCutDelay);
   RestoreRequest request{.namespace_name = "t",
                          .to_namespace = "copy",
                          .before = CommitMutations({CreatePut(GetNode(), "t", "mistake")}),
@@ -1277,90 +1284,55 @@ TEST_F(SplitRestoreTest, RefusesTheRevisionOfTheFeedOnlyForSeveralShards) {
   EXPECT_EQ(restore_feed_revision("second"), StatusCode::kInvalidArgument);
 }
 
-TEST_F(SplitRestoreTest, HasTheExactStateWithSlightlyDifferentClocks) {
-  nodes_[1]->runtime().ShiftWallClock(2ms);
+// The parameter is the error of one clock. Another one has the opposite error.
+class SkewedRestoreTest : public SplitRestoreTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SkewedRestoreTest, EachTimeAndOperationSelectsARecentStateThatExisted) {
+  nodes_[1]->runtime().ShiftWallClock(GetParam() * 1ms);
+  nodes_[2]->runtime().ShiftWallClock(-GetParam() * 1ms);
   Split();
-  RunFor(20s);
-  EXPECT_EQ(CountExactStates(20), 20);
+  RunFor(2s);
+  ExpectRecentStates(PublishEachSecond(40));
 }
 
-TEST_F(SplitRestoreTest, RefusesWhereDifferentClocksHideTheOrder) {
-  nodes_[1]->runtime().ShiftWallClock(300ms);
-  nodes_[2]->runtime().ShiftWallClock(600ms);
+INSTANTIATE_TEST_SUITE_P(Errors, SkewedRestoreTest, testing::Values(0, 2, 300, 900));
+
+TEST_F(SplitRestoreTest, TheLastChangeBeforeAnIdlePeriodHasACutWithItsTime) {
   Split();
-  RunFor(20s);
-  EXPECT_EQ(CountExactStates(20), 0);
-  RunFor(6s);
-  EXPECT_THAT(ListState({"t", "", {}, GetNode().runtime().GetWallTimeMs()}),
-              testing::Optional(SizeIs(20)));
+  PublishEachSecond(3);
+  const uint64_t time_ms = GetNode().runtime().GetWallTimeMs();
+  RunFor(kMaxCutDelay);
+  const uint64_t cut_count = cluster_.GetCounters()["shard.published_cuts"];
+  RunFor(2 * kMaxCutDelay);
+  EXPECT_EQ(cluster_.GetCounters()["shard.published_cuts"], cut_count);
+  EXPECT_EQ(CountPartsOfState({"t", "", CommitMutations({Remove{"t", GetName(0)}})}), 3);
+  EXPECT_EQ(CountPartsOfState({"t", "", {}, time_ms}), 3);
+  const Result<RestoreProgress> progress = Restore({"t", "copy", {}, time_ms + 10'000, {}, "p"});
+  ASSERT_TRUE(progress.ok()) << progress.status().message();
+  EXPECT_NEAR(progress->report.state_time_ms, time_ms, 100);
 }
 
 TEST_F(SplitRestoreTest, KeepsItsStatesAfterAllLeadersHaveChanged) {
   Split();
-  RunFor(20s);
-  const std::vector<OperationId> ids = PublishInSequence(20);
+  RunFor(2s);
+  const std::vector<RestoreRequest> requests = PublishEachSecond(40);
   for (int index = 0; index < 3; ++index) {
     sim::SimNode& old_node =
         *std::exchange(nodes_[index], &cluster_.StartNode(fmt::format("m{}", index)));
     RunFor(2s);
     cluster_.CloseNode(old_node);
   }
-  EXPECT_EQ(CountExactStates(ids), 20);
+  ExpectRecentStates(requests);
 }
 
-// The leader of shard 2 leaves before a comparison has covered its last changes.
-class ShardMoveRestoreTest : public SplitRestoreTest {
- protected:
-  int CountExactStatesAfterMove(Duration clock_step) {
-    Split();
-    RunFor(20s);
-    const auto leader = std::ranges::find_if(nodes_, [](sim::SimNode* node) {
-      return std::ranges::count(node->core().GetStatus().led_namespaces, "t#2") > 0;
-    });
-    std::iter_swap(leader, nodes_.end() - 1);
-    nodes_.back()->runtime().ShiftWallClock(clock_step);
-    const std::vector<OperationId> ids = PublishInSequence(10);
-    cluster_.CloseNode(*nodes_.back());
-    return CountExactStates(ids);
-  }
-};
-
-TEST_F(ShardMoveRestoreTest, KeepsTheStatesJustBeforeTheMove) {
-  EXPECT_EQ(CountExactStatesAfterMove(0ms), 10);
-}
-
-TEST_F(ShardMoveRestoreTest, RefusesAfterAStepOfTheFormerLeadersClock) {
-  EXPECT_EQ(CountExactStatesAfterMove(100ms), 0);
-}
-
-// Each shift is within the drift that a clock may have, so none counts as a step.
-TEST_F(SplitRestoreTest, RefusesTheTimesOfAnErrorThatWasSlewedAway) {
-  nodes_[1]->runtime().ShiftWallClock(40ms);
-  Split();
-  RunFor(20s);
-  const std::vector<OperationId> ids = PublishInSequence(20);
-  for (int count = 0; count < 200; ++count) {
-    RunFor(1s);
-    nodes_[1]->runtime().ShiftWallClock(-200us);
-  }
-  EXPECT_EQ(CountExactStates(ids), 0);
-  EXPECT_THAT(ListState({"t", "",
-                         CommitMutations({Remove{"t", GetName(0)}, Remove{"t", GetName(1)},
-                                          Remove{"t", GetName(2)}})}),
-              testing::Optional(SizeIs(20)));
-}
-
-TEST_F(SplitRestoreTest, RefusesTheTimesOfAClockThatWasCorrectedSince) {
-  nodes_[1]->runtime().ShiftWallClock(300ms);
-  Split();
-  RunFor(20s);
-  for (int index = 0; index < 20; ++index) {
-    CommitMutations({CreatePut(GetNode(), "t", GetName(index))});
-  }
-  const uint64_t time_ms = GetNode().runtime().GetWallTimeMs();
-  RunFor(10s);
-  nodes_[1]->runtime().ShiftWallClock(-300ms);
-  EXPECT_EQ(ListState({"t", "", {}, time_ms}), std::nullopt);
+TEST_F(SplitRestoreTest, ATimeRevisionOfAnEarlierReleaseIsExpired) {
+  CommitMutations({CreatePut(GetNode(), "t", "p0")});
+  pb::RevisionToken token;
+  token.add_shards()->mutable_position()->set_index(1);
+  token.set_max_time_ms(1);
+  const TokenCodec codec(GetNode().core().GetPoolSettings().pool_id(), "t");
+  EXPECT_EQ(Restore({"t", "copy", {}, {}, codec.EncodeRevision(token)}).code(),
+            StatusCode::kExpired);
 }
 
 }  // namespace

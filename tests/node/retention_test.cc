@@ -181,14 +181,15 @@ TEST_F(RetentionTest, ARestoreToATimeNeedsClocksThatAgree) {
 }
 
 // A leader cannot tell whether its own clock or the store's is wrong.
-TEST_F(RetentionTest, ATimeBetweenTwoClocksThatDisagreedSelectsNoState) {
+TEST_F(RetentionTest, ATimeBetweenTwoClocksThatDisagreedSelectsNoLaterState) {
   GetOptions().retention = 8min;
   sim::SimNode& reader = cluster_.StartNode("reader");
-  const auto find_state = [&](const std::string& name, uint64_t time_ms) {
-    return reader
-        .Run(reader.core().FindRestorePoint(
-            {.namespace_name = name, .to_namespace = "copy", .time_ms = time_ms}))
-        .code();
+  const auto list_state = [&](const std::string& name, uint64_t time_ms) {
+    const auto point = reader.Run(reader.core().FindRestorePoint({name, "copy", {}, time_ms}));
+    EXPECT_TRUE(point.ok()) << point.status().message();
+    const ListOptions options{.revision = point.ok() ? point->revision : "none"};
+    const auto page = reader.Run(reader.core().ListParts(name, options, kNoDeadline));
+    return page.ok() && page->parts.size() == 1 ? page->parts[0].name : "";
   };
   sim::SimNode& leader = cluster_.StartNode("leader");
   EXPECT_THAT(Publish(leader, "slow", "part"), IsCommitted());
@@ -203,10 +204,10 @@ TEST_F(RetentionTest, ATimeBetweenTwoClocksThatDisagreedSelectsNoState) {
   RunFor(10s);
   EXPECT_THAT(Publish(leader, "fast", "later"), IsCommitted());
   RunFor(10s);
-  EXPECT_EQ(find_state("slow", time_ms - 70'000), StatusCode::kOk);
-  EXPECT_EQ(find_state("slow", time_ms - 30'000), StatusCode::kExpired);
-  EXPECT_EQ(find_state("fast", time_ms + 5000), StatusCode::kExpired);
-  EXPECT_EQ(find_state("fast", time_ms + 15'000), StatusCode::kOk);
+  EXPECT_EQ(list_state("slow", time_ms - 70'000), "part");
+  EXPECT_EQ(list_state("slow", time_ms - 30'000), "part");
+  EXPECT_EQ(list_state("fast", time_ms + 5000), "part");
+  EXPECT_EQ(list_state("fast", time_ms + 15'000), "later");
 }
 
 TEST_F(RetentionTest, ACorrectionOfBothClocksExpiresNoVersion) {
@@ -239,11 +240,11 @@ TEST(WallClocksTest, TheClockThatStepsIsIgnored) {
   EXPECT_EQ(record_reply(0s), 0);
   for (int count = 0; count < 100; ++count) {  // At last one of two store machines is ahead.
     EXPECT_EQ(record_reply(count < 50 ? -1min : count % 2 * 1min), 0);
-    EXPECT_EQ(clocks.FindDisputingTimeMs().has_value(), count >= 50 && count % 2 == 1);
   }
-  // A lead of all replies is what a pause of this machine and its clocks looks like.
-  EXPECT_NEAR(record_reply(1min), 60'000, WallClocks::kMaxLagMs);
-  EXPECT_TRUE(clocks.FindDisputingTimeMs());
+  for (int count = 0; count < 50; ++count) {  // A commit time that is ahead would stay so.
+    EXPECT_EQ(record_reply(1min), 0);
+    EXPECT_GE(clocks.GetUpperBoundMs(), reference.GetWallTimeMs() + 60'000);
+  }
   EXPECT_EQ(record_reply(0s), 0);
   runtime.ShiftWallClock(10min);
   EXPECT_NEAR(record_reply(0s), 0, WallClocks::kMaxLagMs);

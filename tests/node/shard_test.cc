@@ -196,23 +196,30 @@ TEST_F(ShardTest, AMergeWithAWrongVersionInAnyShardIsRefused) {
   EXPECT_EQ(ReadPages(*nodes[0], ListPage(*nodes[0], {.prefix = "p"})), names);
 }
 
-// S169: the home chooses the time of the merge while its sources are still being required.
-TEST_F(ShardTest, AMergeLocksFirstIfASourceWasRequiredAfterItsTime) {
+// S260: the home chooses the commit time of the merge without the shards of its sources.
+TEST_F(ShardTest, AMergeLocksFirstIfASourceHasALaterCommitTime) {
   SplitUnderLoad();
   cluster.scheduler().RunFor(1s);
-  cluster.network().SetOptions({.min_latency = 20ms, .max_latency = 20ms});
-  const auto merge =
-      SpawnFuture(nodes[2]->tasks(), nodes[2]->core().Commit(CreateMerge(*nodes[2], "p_merged")));
-  for (int round = 0; round < 10; ++round) {
-    for (const std::string& name : names) {
-      SpawnFuture(nodes[3]->tasks(), nodes[3]->core().Commit({{Require{"t", name}}}));
-    }
-    cluster.scheduler().RunFor(5ms);
+  const uint32_t home_number = GetShardOfName(nodes[1]->core().components().shard_maps.Get("t"),
+                                              /*generation=*/1, "p_merged");
+  for (sim::SimNode* node : nodes) {
+    const bool is_home =
+        std::ranges::count(node->core().GetStatus().led_namespaces, GetShardName("t", home_number));
+    node->runtime().ShiftWallClock(is_home ? 0ms : 900ms);
   }
-  cluster.scheduler().RunFor(5s);
-  ASSERT_TRUE(merge.IsReady());
-  EXPECT_THAT(ExpectOutcome(merge.Get()), IsCommitted());
+  uint64_t max_time_ms = 0;
+  for (size_t index = 0; index < names.size(); ++index) {
+    Put put = CreatePut(*nodes[2], "t", names[index]);
+    put.overwrite = true;
+    outcomes[index] = Commit(*nodes[2], {{std::move(put)}});
+  }
+  const Result<PartPage> sources = ListPage(*nodes[2], {.prefix = "p"});
+  for (const PartInfo& part : sources->parts) {
+    max_time_ms = std::max(max_time_ms, part.commit_time_ms);
+  }
+  EXPECT_THAT(Commit(*nodes[2], CreateMerge(*nodes[2], "p_merged")), IsCommitted());
   EXPECT_EQ(GetCounter("shard.refused_deferred_locks"), 1);
+  EXPECT_GE(ListPage(*nodes[2], {.prefix = "p"})->parts[0].commit_time_ms, max_time_ms);
 }
 
 TEST_F(ShardTest, OnlyOneOfTwoMergesOfTheSameSourcesCommits) {

@@ -7,6 +7,8 @@
 namespace deed {
 namespace {
 
+using ::testing::ElementsAre;
+
 class TtlTest : public ::testing::Test {
  protected:
   TtlTest() { cluster_.default_config().options.collector.is_enabled = false; }
@@ -70,6 +72,18 @@ class TtlTest : public ::testing::Test {
     return code == StatusCode::kOk;
   }
 
+  static std::vector<std::string> ListState(sim::SimNode& node, uint64_t time_ms) {
+    const auto point = node.Run(node.core().FindRestorePoint({"t", "copy", {}, time_ms}));
+    EXPECT_TRUE(point.ok()) << point.status().message();
+    const ListOptions options{.revision = point.ok() ? point->revision : "none"};
+    const auto page = node.Run(node.core().ListParts("t", options, kNoDeadline));
+    std::vector<std::string> names;
+    for (const PartInfo& part : page.ok() ? page->parts : std::vector<PartInfo>()) {
+      names.push_back(part.name);
+    }
+    return names;
+  }
+
   TimePoint GetTime() { return cluster_.scheduler().GetTime(); }
   void RunFor(Duration duration) { cluster_.scheduler().RunFor(duration); }
   uint64_t GetCounter(const std::string& name) { return cluster_.GetCounters()[name]; }
@@ -123,7 +137,7 @@ TEST_F(TtlTest, ALaggingDateHeaderBesideASlowClockShortensNoTtl) {
 // first reply of the store.
 class PausedClockTtlTest : public TtlTest, public ::testing::WithParamInterface<int> {};
 
-TEST_P(PausedClockTtlTest, ShortensNoTtlAndFalsifiesNoRestore) {
+TEST_P(PausedClockTtlTest, ShortensNoTtlAndSelectsAStateThatExisted) {
   sim::SimNode& node = cluster_.StartNode("n0");
   ASSERT_THAT(Commit(node, {{CreateTtlPut("t", "removed"), CreateTtlPut("t", "kept")}}),
               IsCommitted());
@@ -138,36 +152,30 @@ TEST_P(PausedClockTtlTest, ShortensNoTtlAndFalsifiesNoRestore) {
   ASSERT_THAT(Commit(node, {{marker, Remove{"t", "removed"}}}), IsCommitted());
   RunFor(1s);
   sim::SimNode& successor = RestartNode(node);
-  EXPECT_EQ(successor
-                .Run(successor.core().FindRestorePoint(
-                    {.namespace_name = "t", .to_namespace = "copy", .time_ms = restore_time_ms}))
-                .code(),
-            StatusCode::kExpired);
+  // A change before the first reply has a time from before the pause.
+  EXPECT_THAT(ListState(successor, restore_time_ms),
+              ElementsAre("kept", GetParam() == 0 ? "marker" : "removed"));
   EXPECT_THAT(MeasureLifetime(successor, marker, start_time), IsWithin(15s, 19s));
 }
 
-TEST_F(TtlTest, AnAcknowledgedCommitOfAPausedLeaderKeepsItsTimesAfterACrash) {
+TEST_F(TtlTest, AnAcknowledgedCommitOfAPausedLeaderKeepsItsTtlAfterACrash) {
   sim::SimNode& node = cluster_.StartNode("n0");
   ASSERT_THAT(Commit(node, {{CreateTtlPut("t", "removed")}}), IsCommitted());
   RunFor(5s);
   PauseWithAllClocks(node, 20s);
-  const uint64_t restore_time_ms = cluster_.runtime().GetWallTimeMs() - 5000;
   const Put marker = CreateTtlPut("t", "marker", 15s);
   const TimePoint start_time = GetTime();
   ASSERT_THAT(Commit(node, {{marker, Remove{"t", "removed"}}}), IsCommitted());
   cluster_.CrashNode(node);
   sim::SimNode& successor = cluster_.StartNode("n1");
   EXPECT_THAT(MeasureLifetime(successor, marker, start_time), IsWithin(15s, 19s));
-  const RestoreRequest request{.namespace_name = "t", .time_ms = restore_time_ms};
-  EXPECT_EQ(successor.Run(successor.core().FindRestorePoint(request)).code(), StatusCode::kExpired);
 }
 
-TEST_F(TtlTest, AnUnacknowledgedCommitOfAPausedLeaderKeepsItsTimesAfterACrash) {
+TEST_F(TtlTest, AnUnacknowledgedCommitOfAPausedLeaderKeepsItsTtlAfterACrash) {
   sim::SimNode& node = cluster_.StartNode("n0");
   ASSERT_THAT(Commit(node, {{CreateTtlPut("t", "removed")}}), IsCommitted());
   RunFor(5s);
   PauseWithAllClocks(node, 20s);
-  const uint64_t restore_time_ms = cluster_.runtime().GetWallTimeMs() - 5000;
   const Put marker = CreateTtlPut("t", "marker", 15s);
   const TimePoint start_time = GetTime();
   node.store().SetInterceptor(
@@ -180,8 +188,6 @@ TEST_F(TtlTest, AnUnacknowledgedCommitOfAPausedLeaderKeepsItsTimesAfterACrash) {
   sim::SimNode& successor = cluster_.StartNode("n1");
   ASSERT_FALSE(HasPart(successor, "t", "removed"));
   EXPECT_THAT(MeasureLifetime(successor, marker, start_time), IsWithin(15s, 19s));
-  const RestoreRequest request{.namespace_name = "t", .time_ms = restore_time_ms};
-  EXPECT_EQ(successor.Run(successor.core().FindRestorePoint(request)).code(), StatusCode::kExpired);
 }
 
 TEST_F(TtlTest, ASlowWriteThatItsLeaderHasSurvivedMakesNoTimeAmbiguous) {
@@ -203,14 +209,27 @@ TEST_F(TtlTest, ASlowWriteThatItsLeaderHasSurvivedMakesNoTimeAmbiguous) {
 
 INSTANTIATE_TEST_SUITE_P(Delays, PausedClockTtlTest, ::testing::Values(0, 1500, 10'000));
 
-TEST_F(TtlTest, CommitTimesFollowTheStoreAfterAPauseOfAllClocks) {
+TEST_F(TtlTest, ACommandStartsItsTtlsBeforeItExits) {
+  sim::SimNode& command = cluster_.StartNode("command", NodeMode::kTransient);
+  ASSERT_THAT(Commit(command, CreateTtlPuts("t", 1, 1min)), IsCommitted());
+  cluster_.CloseNode(command);
+  RunFor(65s);
+  EXPECT_THAT(Commit(cluster_.StartNode("n0"), CreateTtlPuts("t", 1, 1min)), IsCommitted());
+}
+
+// The markers move while they are pending, and exceed the size of a flush.
+TEST_F(TtlTest, ARenameAfterAPauseNeitherShortensNorLosesATtl) {
+  GetLeaderTuning().catalog.flush_bytes = 4096;
   sim::SimNode& node = cluster_.StartNode("n0");
-  ASSERT_THAT(Commit(node, {{CreateTtlPut("t", "first")}}), IsCommitted());
+  ASSERT_THAT(Commit(node, {{CreateTtlPut("staging", "kept")}}), IsCommitted());
   PauseWithAllClocks(node, 20s);
-  RunFor(6s);
-  ASSERT_THAT(Commit(node, {{CreateTtlPut("t", "second")}}), IsCommitted());
-  EXPECT_GE(node.Run(node.core().Resolve({"t", "second"}))->info.commit_time_ms,
-            cluster_.runtime().GetWallTimeMs() - WallClocks::kMaxLagMs);
+  const TimePoint start_time = GetTime();
+  ASSERT_THAT(Commit(node, CreateTtlPuts("staging", 500, 15s)), IsCommitted());
+  ASSERT_THAT(Commit(node, {{RenameNamespace{"staging", "t"}}}), IsCommitted());
+  cluster_.CrashNode(node);
+  EXPECT_THAT(
+      MeasureLifetime(cluster_.StartNode("n1"), CreateTtlPut("t", "marker7", 15s), start_time),
+      IsWithin(15s, 19s));
 }
 
 TEST_F(TtlTest, TimesAfterAnErrorOfTheStoreClockSelectTheirStates) {
@@ -234,13 +253,13 @@ TEST_F(TtlTest, TimesAfterAnErrorOfTheStoreClockSelectTheirStates) {
   };
   insert_parts("before");
   node.store().SetClockError(10min);
-  const uint64_t disputed_time_ms = insert_parts("during");
+  const uint64_t fast_time_ms = insert_parts("during");
   ASSERT_THAT(Commit(node, {{Drop{"t"}}}), IsCommitted());  // Its view has a future time.
   node.store().SetClockError(0s);
   const uint64_t later_time_ms = insert_parts("after");
   RunFor(1s);
   insert_parts("last");
-  EXPECT_EQ(count_parts(disputed_time_ms), std::nullopt);
+  EXPECT_THAT(count_parts(fast_time_ms), ::testing::Optional(::testing::AnyOf(5, 6)));
   EXPECT_EQ(count_parts(later_time_ms), 5);
 }
 
@@ -409,7 +428,7 @@ TEST_F(StoredTtlTest, PartsExpireAfterAnExchangeAndItsUndoDuringTheirScan) {
   RunFor(1200ms);  // A later compaction would cause another scan.
   leader.store().SetInterceptor(nullptr);
   EXPECT_EQ(GetCounter("node.parts_expired"), 9000);
-  EXPECT_THAT(ListNames(leader, "t"), ::testing::ElementsAre("kept"));
+  EXPECT_THAT(ListNames(leader, "t"), ElementsAre("kept"));
 }
 
 }  // namespace

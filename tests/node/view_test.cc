@@ -26,8 +26,10 @@ constexpr Duration kCollectionTime = 40s;
 // The parameter is true if the namespace is split.
 class ViewTest : public ::testing::TestWithParam<bool> {
  protected:
-  explicit ViewTest(std::chrono::seconds retention = 5s) {
+  explicit ViewTest(std::chrono::seconds retention = 5s,
+ Duration cut_interval = ShardingTuning().publication_interval) {
     sim::NodeConfig& config = cluster_.default_config();
+    config.tuning.sharding.publication_interval = cut_interval;
     config.options.collector = {.interval = 1s, .retention = retention, .undo_period = 10min};
     config.options.pool_settings.receipt_retention = 10min;
     config.options.max_shard_count = GetParam() ? 3 : 1;
@@ -268,7 +270,7 @@ TEST_P(ViewTest, ViewHasEachTransactionWholeAlthoughMessagesAreDelayed) {
 // Reading all states of a split namespace can take over 5 s.
 class RetainedStateTest : public ViewTest {
  protected:
-  RetainedStateTest() : ViewTest(/*retention=*/30s) {}
+  RetainedStateTest() : ViewTest(/*retention=*/30s, /*cut_interval=*/300ms) {}
 };
 
 TEST_P(RetainedStateTest, StateAtAnyTimeHasEachTransactionWhole) {
@@ -277,9 +279,9 @@ TEST_P(RetainedStateTest, StateAtAnyTimeHasEachTransactionWhole) {
   for (const auto& [name, content] : contents_) {
     nodes_[0]->tasks().Spawn(RenameRepeatedly(*nodes_[0], name));
   }
-  RunFor(500ms);
+  RunFor(5s);
   std::set<std::string> first_names;
-  for (uint64_t offset_ms = 0; offset_ms < 400; offset_ms += 23) {
+  for (uint64_t offset_ms = 0; offset_ms < 4000; offset_ms += 230) {
     const Result<RestoreReport> point =
         GetNode().Run(GetNode().core().FindRestorePoint({"t", "", {}, start_time_ms + offset_ms}));
     ASSERT_TRUE(point.ok()) << point.status().message();

@@ -150,13 +150,15 @@ class ViewCalls:
         # With this id, a request that a failover has abandoned binds no name twice.
         call_id = create_operation_id()
         counts: Counter[str] = Counter()
+        state_time_ms: int | None = None
         while True:
             page = self._failover.call(
                 functools.partial(_restore_page, namespace, call_id, fields | position)
             )
             counts.update({name: page[name] for name in _COUNT_NAMES})
+            state_time_ms = state_time_ms or page.get("state_time_ms")
             if not page["truncated"]:
-                return RestoreReport(page["revision"], **counts)
+                return RestoreReport(page["revision"], state_time_ms=state_time_ms, **counts)
             position = {"revision": page["revision"], "start_after": page["next_start_after"]}
 
     def _request_view(self, request: Request, namespace: str, view_id: str | None) -> View:

@@ -39,3 +39,5 @@ class RestoreReport:
     copied_part_count: int
     """The replaced parts that neither a drop nor a view retained. Only their bytes are copied."""
     copied_bytes: int
+    state_time_ms: int | None = None
+    """The time of the state's last change, for `at` or a logged cut of a split namespace."""

@@ -19,10 +19,13 @@ constexpr int kMaxCutLeaseFactor = 12;
 
 // Returns once the record is in effect.
 Task<Status> StoreCut(LogSession& session, const ShardLeaderPointer& shard,
-                      const pb::PublishedCut& cut, TimePoint deadline) {
+                      const pb::PublishedCut& cut, const pb::Cut* logged_cut, TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(session, shard, deadline));
   Change change = shard->CreateChange();
   change.header.set_is_relocation(true);
+  if (logged_cut != nullptr && logged_cut->positions_size() > 1) {
+    *change.header.mutable_cut() = *logged_cut;
+  }
   if (PartPointer previous = shard->state().FindPart(kCutPartName)) {
     change.removed.push_back(std::move(previous));
   }
@@ -59,9 +62,12 @@ Task<> CutPublisher::Run() {
       const uint64_t index = indexes[id] = shard->state().last_index();
       const auto previous = previous_indexes.find(id);
       const bool is_new = previous == previous_indexes.end();
+      // S262: a split namespace needs a cut after its last change too.
+      const bool needs_cut = control.IsSoleShard() ? !is_new && index != previous->second
+                                                   : index != shard->gate().published_index();
       if (!last_time || (is_new && !control.IsSoleShard())) {
         last_time = now;
-      } else if (!is_new && index != previous->second && now - *last_time >= GetInterval(*shard) &&
+      } else if (needs_cut && now - *last_time >= GetInterval(*shard) &&
                  publishing_shards_.insert(id).second) {
         last_time = now;
         publications.Spawn(RunPublication(session, shard));
@@ -81,6 +87,9 @@ Task<> CutPublisher::RunPublication(SessionPointer session, ShardLeaderPointer s
   const Status status = co_await PublishCut(*session, shard);
   runtime_.Count<"shard.published_cuts">(status.ok() ? 1 : 0);
   runtime_.Count<"shard.failed_publications">(status.ok() ? 0 : 1);
+  if (!status.ok()) {
+    shard->gate().published_index() = 0;
+  }
   publishing_shards_.erase(shard->id());
 }
 
@@ -95,15 +104,17 @@ Task<Status> CutPublisher::PublishCut(LogSession& session, const ShardLeaderPoin
   maps_.Update(namespace_name, shard->control().map());
   pb::PublishedCut cut;
   cut.set_id(ParseBigEndian(ViewBytes(runtime_.GenerateBytes<8>())) | 1);
-  DEED_CO_RETURN_IF_ERROR(co_await StoreCut(session, shard, cut, deadline));  // S46
+  DEED_CO_RETURN_IF_ERROR(co_await StoreCut(session, shard, cut, nullptr, deadline));  // S46
   DEED_CO_ASSIGN_OR_RETURN(
-      std::optional<pb::RevisionToken> revision,
+      std::optional<pb::Cut> found,
       co_await reader_.TryCutForPublication(namespace_name, lease_factor, deadline));
-  if (!revision) {
+  if (!found) {
     co_return Status(StatusCode::kUnavailable, "the shards changed during the search for a cut");
   }
-  *cut.mutable_revision() = *std::move(revision);
-  co_return co_await StoreCut(session, shard, cut, deadline);
+  *cut.mutable_revision() = GetCutRevision(*found);
+  // The time of an idle shard may be from a fast clock.
+  found->set_time_ms(std::min(found->time_ms(), pool_.clocks.GetMaxTimeMs()));
+  co_return co_await StoreCut(session, shard, cut, &*found, deadline);
 }
 
 }  // namespace deed

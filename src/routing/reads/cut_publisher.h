@@ -7,7 +7,8 @@
 namespace deed {
 
 // Logs instants of the namespaces that are split or have intents, and keep changing (S46). A node
-// that reads only the store cannot delay their writers, so it would never find one by itself.
+// that reads only the store cannot delay their writers, so it would never find one by itself. A
+// restore of an earlier state of a split namespace selects one of them too (S262).
 class CutPublisher {
  public:
   CutPublisher(PoolAccess& pool, const ShardingTuning& tuning, OwnLog& own_log, ShardMapCache& maps,

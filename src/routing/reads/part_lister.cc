@@ -120,9 +120,6 @@ Task<Result<PartLister::MergedPage>> PartLister::MergeShardPages(const std::stri
     pb::Request::List shard_list = list;
     shard_list.set_limit(shard_limit);
     *shard_list.mutable_position() = shard.position();
-    if (revision.has_max_time_ms()) {
-      shard_list.set_max_time_ms(revision.max_time_ms());
-    }
     DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,
                              co_await ReadPage(shard_name, shard_list, revision, deadline));
     if (reply.is_truncated()) {
@@ -161,7 +158,7 @@ Task<Result<pb::Reply>> PartLister::ReadPage(const std::string& namespace_name,
     const pb::Reply::Listing& listing = reply.listing();
     *list.mutable_position() = listing.position();  // If it expires, a first page starts again.
     DEED_CO_RETURN_IF_ERROR(
-        co_await AddRemovedParts(namespace_name, list, listing, removed, deadline));
+        co_await AddRemovedParts(namespace_name, listing, removed, deadline));
     scan.set_limit(scan.limit() - reply.parts().size() - reply.common_prefixes().size());
     if (page.parts().empty()) {
       page.mutable_parts()->Swap(reply.mutable_parts());
@@ -186,8 +183,7 @@ Task<Result<pb::Reply>> PartLister::ReadPage(const std::string& namespace_name,
 }
 
 Task<Status> PartLister::AddRemovedParts(const std::string& namespace_name,
-                                         const pb::Request::List& list,
-                                         const pb::Reply::Listing& listing, RemovedEntries& entries,
+const pb::Reply::Listing& listing, RemovedEntries& entries,
                                          TimePoint deadline) {
   runtime_.Count<"node.listed_recent_removals">(listing.removed_parts().size());
   for (const pb::Part& part : listing.removed_parts()) {
@@ -204,7 +200,6 @@ Task<Status> PartLister::AddRemovedParts(const std::string& namespace_name,
       co_return Status();
     }
     co_return co_await AddSegment({namespace_name, listing.position().index(),
-                                   list.has_max_time_ms() ? list.max_time_ms() : UINT64_MAX,
                                    versions->log_id(), versions->sequence()},
                                   entries, deadline);
   };
@@ -228,14 +223,10 @@ Task<Status> PartLister::AddSegment(CacheKey key, RemovedEntries& entries, TimeP
     std::ranges::for_each(cached->second.parts, add);
     co_return Status();
   }
-  const auto& [namespace_name, index, max_time_ms, log_id, sequence] = key;
-  const auto select = [index, max_time_ms](const pb::Change& change, const pb::Part& part) {
-    const uint64_t time_ms = change.try_id() == 0 && change.transaction_time_ms() == 0
-                                 ? change.time_ms()
-                                 : change.transaction_time_ms();
+  const auto& [namespace_name, index, log_id, sequence] = key;
+  const auto select = [index](const pb::Change& change, const pb::Part& part) {
     return std::max(part.version().index(), part.version().bound_index()) <= index &&
-                   part.commit_time_ms() <= max_time_ms &&
-                   (change.last_index() > index || time_ms > max_time_ms)
+                   change.last_index() > index
                ? SummarizePart(*SerializePart(part))
                : nullptr;
   };

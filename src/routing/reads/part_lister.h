@@ -33,9 +33,8 @@ class PartLister {
                                    const pb::RevisionToken& revision, TimePoint deadline);
 
  private:
-  // The namespace, the version index and the `max_time_ms` of the listing, the log and the sequence
-  // number.
-  using CacheKey = std::tuple<std::string, uint64_t, uint64_t, uint64_t, uint64_t>;
+  // The namespace and the version index of the listing, the log and the sequence number.
+  using CacheKey = std::tuple<std::string, uint64_t, uint64_t, uint64_t>;
   struct CacheEntry {
     std::vector<PartPointer> parts;
     uint64_t size_bytes = 0;
@@ -55,7 +54,7 @@ class PartLister {
   Task<Result<MergedPage>> MergeShardPages(const std::string& namespace_name,
                                            const pb::Request::List& list, uint64_t shard_limit,
                                            const pb::RevisionToken& revision, TimePoint deadline);
-  Task<Status> AddRemovedParts(const std::string& namespace_name, const pb::Request::List& list,
+  Task<Status> AddRemovedParts(const std::string& namespace_name,
                                const pb::Reply::Listing& listing, RemovedEntries& entries,
                                TimePoint deadline);
   Task<Status> AddSegment(CacheKey key, RemovedEntries& entries, TimePoint deadline);

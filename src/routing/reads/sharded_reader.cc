@@ -67,7 +67,31 @@ bool IsUnchanged(const pb::Reply& collected, const pb::Reply& verified) {
                                &pb::Intent::try_id);
 }
 
+pb::Cut CreateCut(uint32_t generation, uint32_t first_shard_number, const std::vector<pb::Reply>& replies) {
+  pb::Cut cut;
+  cut.set_generation(generation);
+  cut.set_first_shard_number(first_shard_number);
+  for (const pb::Reply& reply : replies) {
+    const pb::ShardReply& shard = reply.shard();
+    *cut.add_positions() = shard.position();
+    cut.set_time_ms(std::max(cut.time_ms(), shard.position_time_ms()));
+    cut.set_max_commit_time_ms(std::max(cut.max_commit_time_ms(), shard.max_commit_time_ms()));
+  }
+  return cut;
+}
+
 }  // namespace
+
+pb::RevisionToken GetCutRevision(const pb::Cut& cut) {
+  pb::RevisionToken revision;
+  uint32_t number = cut.first_shard_number();
+  for (const pb::ShardPosition& position : cut.positions()) {
+    pb::RevisionToken::Shard& shard = *revision.add_shards();
+    shard.set_id(number++);
+    *shard.mutable_position() = position;
+  }
+  return revision;
+}
 
 Task<Result<PartPointer>> ShardedReader::Resolve(std::string namespace_name, std::string name,
                                                  std::optional<std::string> version,
@@ -329,12 +353,13 @@ Task<Result<pb::RevisionToken>> ShardedReader::FindCut(std::string namespace_nam
       : MakeUnappliedTransactionError(search.namespace_name);
 }
 
-Task<Result<std::optional<pb::RevisionToken>>> ShardedReader::TryCutForPublication(
+Task<Result<std::optional<pb::Cut>>> ShardedReader::TryCutForPublication(
     std::string namespace_name, int lease_factor, TimePoint deadline) {
   CutSearch search{std::move(namespace_name), runtime_.GetTime()};
   search.lease_factor = lease_factor;
   search.is_for_publication = true;
-  co_return co_await TryCut(search, deadline);
+  DEED_CO_ASSIGN_OR_RETURN(const auto revision, co_await TryCut(search, deadline));
+  co_return revision ? std::optional(std::move(search.found)) : std::nullopt;
 }
 
 // S46. `replies` are those of VERIFY, the only round with a proof.
@@ -408,6 +433,9 @@ Task<Result<std::optional<pb::RevisionToken>>> ShardedReader::TryCut(CutSearch& 
     if (reply.has_memory_resolution()) {
       *cut.mutable_shards(index)->mutable_memory_resolution() = reply.memory_resolution();
     }
+  }
+  if (search.is_for_publication) {
+    search.found = CreateCut(requests[0].generation(), cut.shards(0).id(), verified);
   }
   co_return std::optional(std::move(cut));
 }

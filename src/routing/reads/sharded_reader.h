@@ -15,6 +15,8 @@
 
 namespace deed {
 
+pb::RevisionToken GetCutRevision(const pb::Cut& cut);
+
 // Reads of a namespace, whatever its shards and their intents (S42, S43).
 class ShardedReader {
  public:
@@ -54,7 +56,7 @@ class ShardedReader {
 
   // One try of FindCut, with `lease_factor` times its first leases. Returns nullopt if the shards
   // have changed.
-  Task<Result<std::optional<pb::RevisionToken>>> TryCutForPublication(std::string namespace_name,
+  Task<Result<std::optional<pb::Cut>>> TryCutForPublication(std::string namespace_name,
                                                                       int lease_factor,
                                                                       TimePoint deadline);
 
@@ -72,6 +74,7 @@ class ShardedReader {
     std::set<uint64_t> unresolved_try_ids = {};  // Committed, and apparently without a leader.
     bool is_for_publication = false;
     std::map<std::string, uint64_t> first_published_ids = {};  // By shard name. 0 for none.
+    pb::Cut found = {};  // The result of a search for a publication.
   };
 
   // NamespaceReader::Query, which does not return IN_DOUBT. A WRONG_SHARD reply updates the map.

@@ -7,10 +7,10 @@
 
 #include "base/names.h"
 #include "catalog/shard_map.h"
+#include "catalog/timeline.h"
 #include "catalog/token_codec.h"
 #include "catalog/view_parts.h"
 #include "format/shard_name.h"
-#include "routing/clocks/timestamp_order.h"
 #include "routing/views/view_client.h"
 #include "runtime/combinators.h"
 
@@ -52,11 +52,41 @@ uint64_t GetExpiryTimeMs(const std::vector<pb::View>& shard_views) {
                           }));
 }
 
+uint64_t GetPriorTimeMs(const std::vector<pb::View>& shard_views) {
+  return std::ranges::max(shard_views | std::views::transform([](const pb::View& view) {
+                            return view.drop().prior_time_ms();
+                          }));
+}
+
 // S145. The indexes of the first shard rise across splits and joins (S44).
 bool IsLaterThan(const pb::Properties& properties, const pb::RevisionToken& revision) {
-  return properties.min_index() > revision.shards(0).position().index() ||
-         (revision.has_max_time_ms() && properties.time_ms() > revision.max_time_ms());
+  return properties.min_index() > revision.shards(0).position().index();
 }
+
+// S262. Returns the latest cut of the current generation that `replies` have, by shard number. The
+// split or join that has started the generation is its first cut.
+std::optional<pb::Cut> SelectCut(const std::vector<pb::ShardReply>& replies) {
+  const pb::ShardMap& map = replies[0].map();
+  const uint32_t generation = GetCurrentGeneration(map);
+  const auto numbers = GetShardNumbers(map, generation);
+  std::optional<pb::Cut> latest;
+  pb::Cut move;
+  move.set_first_shard_number(numbers.front());
+  for (const uint32_t number : numbers) {
+    const pb::ShardReply& reply = replies[number];
+    if (const pb::Cut& cut = reply.logged_cut();
+        reply.has_logged_cut() && cut.generation() == generation && (!latest || PrecedesCut(*latest, cut))) {
+      latest = cut;
+    }
+    if (reply.has_move() && GetCurrentGeneration(reply.map()) == generation) {
+      *move.add_positions() = reply.move().positions(0);
+      move.set_time_ms(std::max(move.time_ms(), reply.move().time_ms()));
+    }
+  }
+  return !latest && std::cmp_equal(move.positions_size(), numbers.size()) ? move : latest;
+}
+
+bool IsSplit(const pb::ShardMap& map) { return GetShardNumbers(map, GetCurrentGeneration(map)).size() > 1; }
 
 Status MakeNotRetainedError(const RestoreRequest& request) {
   return MakeError(StatusCode::kExpired,
@@ -121,8 +151,6 @@ Task<Result<ShardDrops>> RevisionFinder::ReadDrops(std::string namespace_name, T
     drops.fence.add_indexes(reply.position().index());
     drops.histories.push_back(reply.drop_history());
     drops.native_changes.push_back({reply.native_change_time_ms(), reply.native_change_index()});
-    drops.postdated_ranges.insert(drops.postdated_ranges.end(), reply.postdated_ranges().begin(),
-                                  reply.postdated_ranges().end());
     drops.restores.push_back(reply.restore_history());
   }
   co_return drops;
@@ -147,9 +175,7 @@ Task<Result<pb::Properties>> RevisionFinder::FindProperties(std::string namespac
   for (const std::vector<pb::View>& shard_views : history.views) {
     const pb::View& view = shard_views.front();
     const pb::Properties& stored = GetViewProperties(view);
-    const bool is_view_later = token.has_max_time_ms()
-                                   ? view.drop().time_ms() > token.max_time_ms()
-                                   : view.position().index() >= token.shards(0).position().index();
+    const bool is_view_later = view.position().index() >= token.shards(0).position().index();
     if (IsLaterThan(stored, token)) {
       precedes_all_versions |= stored.change_count() == 1;
     } else if (is_view_later && CoversPrefix(view, "")) {  // No copy means that there were none.
@@ -250,7 +276,8 @@ Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest requ
         revision.set_prefix(request.prefix);
       }
       co_return RestoreReport{.revision = codec.EncodeRevision(revision),
-                              .expiry_time_ms = GetExpiryTimeMs(shard_views)};
+                              .expiry_time_ms = GetExpiryTimeMs(shard_views),
+                              .state_time_ms = request.before ? 0 : GetPriorTimeMs(shard_views)};
     }
     if (const auto& prefixes = shard_views[0].drop().prefixes();
         !prefixes.empty() && IsUndoInPlace(request)) {
@@ -260,35 +287,29 @@ Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest requ
                           QuoteText(prefixes[0]));
     }
   }
-  std::optional<uint64_t> time_ms = request.time_ms;
   if (request.before) {
     DEED_CO_ASSIGN_OR_RETURN(const pb::Receipt receipt, co_await FindReceipt(request, deadline));
     DEED_CO_RETURN_IF_ERROR(CheckDroppedPrefix(request, receipt));
     if (receipt.has_prior_index()) {
       query.set_index(receipt.prior_index());
-      DEED_CO_ASSIGN_OR_RETURN(history, co_await QueryShards(name, query, deadline));
-    } else if (receipt.time_ms() > 0) {
-      time_ms = receipt.time_ms() - 1;
+    } else {
+      query.set_before_commit_time_ms(receipt.time_ms());
     }
+    DEED_CO_ASSIGN_OR_RETURN(history, co_await QueryShards(name, query, deadline));
   }
-  pb::RevisionToken revision;
   // The map and the position are from one state of the root.
-  const pb::ShardMap& map = history.root.map();
-  if (time_ms && GetShardNumbers(map, GetCurrentGeneration(map)).size() > 1) {
-    DEED_CO_ASSIGN_OR_RETURN(revision, co_await shards_.FindCut(name, deadline));
-    revision.set_max_time_ms(*time_ms);
+  std::optional<pb::Cut> cut;
+  if (!query.has_index() && IsSplit(history.root.map())) {
+    cut = SelectCut(history.replies);
   } else if (history.root.has_position()) {
-    *revision.add_shards()->mutable_position() = history.root.position();
+    *cut.emplace().add_positions() = history.root.position();
+    cut->set_time_ms(history.root.position_time_ms());
   }
-  // A sole shard defers drops, whose purges lack the time of their transaction.
-  if (revision.shards_size() < (revision.has_max_time_ms() ? 2 : 1)) {
+  if (!cut) {
     co_return MakeNotRetainedError(request);
   }
-  if (revision.has_max_time_ms()) {
-    DEED_CO_RETURN_IF_ERROR(co_await CheckTimestampOrder(
-        runtime_, reader_, name, GetMaxShardNumber(map), revision, deadline));
-  }
-  co_return RestoreReport{codec.EncodeRevision(revision)};
+  co_return RestoreReport{.revision = codec.EncodeRevision(GetCutRevision(*cut)),
+                          .state_time_ms = cut->time_ms()};
 }
 
 Task<Result<pb::Receipt>> RevisionFinder::FindReceipt(const RestoreRequest& request,

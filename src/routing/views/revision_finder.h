@@ -22,7 +22,7 @@ class RevisionFinder {
 
   Task<Result<ViewList>> ListViews(std::string namespace_name, TimePoint deadline);
 
-  // For a request with `before` or `time_ms`. Sets only `revision` and `expiry_time_ms`. A listing
+  // For a request with `before` or `time_ms`. Sets only `revision` and the two times. A listing
   // shows whether the revision is retained.
   Task<Result<RestoreReport>> FindRestorePoint(RestoreRequest request, TimePoint deadline);
 

@@ -8,7 +8,6 @@
 #include "format/shard_name.h"
 #include "leader/part_expirer.h"
 #include "routing/claims/claim_lease.h"
-#include "routing/clocks/clock_monitor.h"
 #include "routing/writes/operation_encoding.h"
 #include "sharding/participant.h"
 #include "sharding/transaction_plan.h"
@@ -145,14 +144,6 @@ double Executor::GetLogFraction() const {
 Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint deadline,
                                         RequiredProof& proof, PartPointer* resolved_part) {
   const pb::Request& message = request.message;
-  // A delay in the queue would make the comparison of the clocks inconclusive.
-  if (message.view_query().has_sample_after_index()) {
-    ShardLeaderPointer shard = own_log_.Find(ShardId(message.namespace_name()));
-    if (shard == nullptr) {
-      co_return MakeReply(pb::Reply::NOT_LEADER);
-    }
-    co_return co_await SampleClock(own_log_.GetSession(), std::move(shard), message, deadline);
-  }
   // After a CHECK_CALLER, the try has passed the queue already, and may hold locks.
   if (const std::optional<FlowKey> flow = ClassifyRequest(message);
       flow && message.caller_fence().check_count() == 0 &&
@@ -191,12 +182,7 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
     co_return co_await outcomes_.QueryLeader(session, message, deadline);
   }
   if (message.has_shard()) {
-    pb::Reply reply =
-        co_await ServeShardRequest(runtime_, retention_, own_log_, shard, request, deadline);
-    if (message.shard().has_lock() && reply.code() == pb::Reply::OK) {
-      reply.mutable_shard()->set_lock_time_ms(retention_.CreateTimestampMs());
-    }
-    co_return reply;
+    co_return co_await ServeShardRequest(runtime_, retention_, own_log_, shard, request, deadline);
   }
   if (message.has_resolve() || message.has_lookup() || message.has_list() || message.has_cut() ||
       message.has_history() || message.has_view_query() || message.has_find_live_parts()) {
@@ -344,9 +330,6 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
     }
     preparation.input.prior_index = home.FindNamespaceIndex();
     receipt = AppendOperation(preparation, request);
-    if (!home.control().IsSoleShard()) {
-      home.condition_times().RecordOperation(operation, preparation.input.time_ms);
-    }
     // The worker of a large record has the blocks.
     if (!receipt && session.CanAppend(home.id())) {
       preparation.input.prior_index.reset();  // The next try may follow a split.
@@ -372,8 +355,8 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
 std::optional<pb::Receipt> Executor::AppendOperation(Preparation& preparation,
                                                      const PeerRequest& request) {
   PlannerInput& input = preparation.input;
-  input.time_ms = retention_.CreateTimestampMs();
   LogSession& session = *preparation.session;
+  input.time_ms = session.CreateCommitTimeMs(input.namespaces);
   if (std::optional<std::vector<Change>> changes = PlanIfSmall(request.message.execute(), input)) {
     LinkPartners(*changes, preparation.operation.operation_id(),
                  [&](const std::string& name) -> const PartnerTable& {
