@@ -216,6 +216,7 @@ The check runs the named test for these, and reports them apart from the simulat
 | They need concurrent restores into one target, or a rare order of the calls for views and properties. | `restore_ignores_its_guard`, `undo_ignores_its_guards`, `restore_checks_its_target_once`, `undo_ignores_restore_history`, `restore_ignores_new_properties`, `view_at_invalid_cut`, `revision_gets_later_properties`, `expiry_uses_stale_entry` |
 | All simulated nodes share one schema, so none sends an unknown field. | `unknown_fields_ignored` |
 | It needs a slow clock at a commit and a takeover before that part's timer ends, which few seeds combine. | `ttl_counts_from_commit_time` |
+| They need two wrong clocks or a stopped wall clock beside a split or a restore, which no scenario combines. | `move_leaves_commit_time_behind`, `position_time_from_one_clock` |
 | They need a step that is delayed across a rare event: an unfinished checkpoint, an unloading, an archive of receipts, a split or a clock correction. | `unfinished_checkpoint_raises_epoch`, `unfinished_checkpoint_drops_holds`, `snapshot_replaces_later_marker`, `late_upgrade_raises_marker`, `runs_selected_once`, `claim_kept_in_new_generation`, `retention_ignores_clock_skew` |
 
 The tests of `seal_proves_no_segment`, `snapshot_replaces_later_marker` and `unfinished_checkpoint_raises_epoch` are new.

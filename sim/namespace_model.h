@@ -49,7 +49,7 @@ struct NamespaceModel {
   std::multimap<std::string, uint64_t> move_times_ms;
   std::map<std::string, std::string> manifest_ids;  // By version.
   std::map<std::string, uint64_t> commit_times_ms;  // By name: of its latest change (S260).
-  std::set<OperationId> reported_aborts;  // By canonical id.
+  std::set<OperationId> reported_aborts;            // By canonical id.
 };
 
 using ModelMap = std::map<std::string, NamespaceModel>;

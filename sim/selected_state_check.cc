@@ -24,13 +24,12 @@ void CheckPosition(Context& context, const RestoreRequest& request,
   const auto& states = context.catalog.GetShard(name).states;
   const auto next = std::ranges::upper_bound(states, revision.shards(0).position().index(), {},
                                              &NamespaceModel::State::last_index);
-  context.reporter.Check(
-      !request.time_ms || next == states.end() ||
-          std::cmp_greater(ConvertToWallTimeMs(context, next->start_ns) + 1000 +
-                               GetMaxErrorMs(context),
-                           request.time_ms.value_or(0)),
-      "S261: the state of {} at time_ms {} had ended over a second earlier", name,
-      request.time_ms.value_or(0));
+  context.reporter.Check(!request.time_ms || next == states.end() ||
+                             std::cmp_greater(ConvertToWallTimeMs(context, next->start_ns) + 1000 +
+                                                  GetMaxErrorMs(context),
+                                              request.time_ms.value_or(0)),
+                         "S261: the state of {} at time_ms {} had ended over a second earlier",
+                         name, request.time_ms.value_or(0));
 }
 
 }  // namespace

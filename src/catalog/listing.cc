@@ -61,10 +61,8 @@ std::string ScanBoundParts(const PartTable& table, const FormerTables& former, c
   const std::string& start = std::max(list.start_after(), list.scan_after());
   blocks.ExpectScanBytes(std::min<uint64_t>(list.limit(), kMaxListLimit) *
                          kStoredBytesPerListedPart);
-  PositionCursor cursor(
-      table, former.tables,
-      {list.prefix(), max_index, /*includes_retained=*/has_view},
-      blocks);
+  PositionCursor cursor(table, former.tables,
+                        {list.prefix(), max_index, /*includes_retained=*/has_view}, blocks);
   const std::string_view first_name =
       std::max<std::string_view>(list.prefix(), GetFirstVisibleName(""));
   start < first_name ? cursor.SeekTo(first_name) : cursor.SeekAfter(start);
@@ -136,8 +134,7 @@ pb::Reply AnswerList(const NamespaceState& state, const List& list, const Histor
   const uint64_t index = list.has_position() ? list.position().index() : state.last_index();
   const FormerTables former =
       list.has_position() ? LoadFormerTables(state.part_table(), index) : FormerTables();
-  if (list.has_position() &&
-      HasViewAt(state.part_table(), list.position(), list.prefix())) {
+  if (list.has_position() && HasViewAt(state.part_table(), list.position(), list.prefix())) {
     pb::Reply reply = MakeReply(pb::Reply::OK);  // S65: it needs no history.
     *reply.mutable_listing()->mutable_position() = list.position();
     reply.mutable_listing()->set_is_from_view(true);
@@ -159,14 +156,13 @@ pb::Reply AnswerList(const NamespaceState& state, const List& list, const Histor
   DEED_CHECK(CountEntries(reply) <= list.limit());
 
   bool is_expired = false;
-  state.replaced_versions().VisitEntriesAfter(
-      index, [&](const pb::ReplacedVersions& versions) {
-        is_expired = is_expired || versions.time_ms() < bounds.min_removal_time_ms;
-        if (versions.min_position() <= bounds.max_uncached_position &&
-            index < bounds.max_uncached_position && MayHoldListedPart(versions, list, end_name)) {
-          (*listing.add_removal_segments() = versions).clear_indexes();
-        }
-      });
+  state.replaced_versions().VisitEntriesAfter(index, [&](const pb::ReplacedVersions& versions) {
+    is_expired = is_expired || versions.time_ms() < bounds.min_removal_time_ms;
+    if (versions.min_position() <= bounds.max_uncached_position &&
+        index < bounds.max_uncached_position && MayHoldListedPart(versions, list, end_name)) {
+      (*listing.add_removal_segments() = versions).clear_indexes();
+    }
+  });
   return is_expired ? MakeExpiredReply("is no longer retained") : std::move(reply);
 }
 

@@ -16,7 +16,7 @@ class PositionCursor {
   struct Options {
     std::string prefix;
     uint64_t index = 0;
-    bool includes_retained = false;     // The removed parts that views retain (S65).
+    bool includes_retained = false;  // The removed parts that views retain (S65).
   };
 
   // Valid until the cursor moves.
@@ -45,9 +45,7 @@ class PositionCursor {
     std::optional<std::string_view> name = {};  // The original name of its entry; unset at the end.
   };
 
-  bool IsLaterDrop(const pb::DropList::Drop& drop) const {
-    return drop.position() > index_;
-  }
+  bool IsLaterDrop(const pb::DropList::Drop& drop) const { return drop.position() > index_; }
   bool IsRemovedLater(const Input& input) const;
 
   const uint64_t index_;

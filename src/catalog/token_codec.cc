@@ -18,8 +18,9 @@ constexpr size_t kChecksumBytes = 8;
 // The shards of a generation are the root, the children from 1 on, or both.
 Status ValidateRevision(const pb::RevisionToken& revision) {
   if (revision.has_max_time_ms()) {
-    return MakeError(StatusCode::kExpired,
-                     "the revision is that of a time in a split namespace, from a release before 0.7");
+    return MakeError(
+        StatusCode::kExpired,
+        "the revision is that of a time in a split namespace, from a release before 0.7");
   }
   const uint64_t count = revision.shards_size();
   uint64_t expected_id = count == 1 || (count > 1 && revision.shards(0).id() == 0) ? 0 : 1;

@@ -39,8 +39,7 @@ struct NameOrder {
 struct ExpiryTime {
   // One wrong clock expires nothing.
   explicit ExpiryTime(const PoolAccess& pool)
-      : wall_time_ms(pool.clocks.GetLowerBoundMs()),
-        raw_time(pool.runtime.GetRawTime()) {}
+      : wall_time_ms(pool.clocks.GetLowerBoundMs()), raw_time(pool.runtime.GetRawTime()) {}
 
   uint64_t wall_time_ms;
   TimePoint raw_time;
@@ -94,7 +93,8 @@ void AppendRemovals(LogSession& session, ShardLeader& shard, const NameList& nam
         draft.Remove(name);
       }
     }
-    draft.MoveChangesTo(record.changes, shard.CreateCommitTimeMs(), session.tuning().max_parts_per_change);
+    draft.MoveChangesTo(record.changes, shard.CreateCommitTimeMs(),
+                        session.tuning().max_parts_per_change);
   }
   const OperationId id = OperationId::Create(time_ms, runtime.GenerateBytes<16>());
   for (Change& change : record.changes) {
@@ -108,8 +108,9 @@ void AppendRemovals(LogSession& session, ShardLeader& shard, const NameList& nam
 // Returns the resident part if its TTL is pending and its name is unlocked.
 PartPointer FindPendingPart(const ShardLeader& shard, std::string_view name) {
   PartPointer part = shard.state().part_table().FindResident(name);
-  return part != nullptr && part->GetFields().is_ttl_pending && !IsNameLocked(shard, name) ? part
-                                                                                           : nullptr;
+  return part != nullptr && part->GetFields().is_ttl_pending && !IsNameLocked(shard, name)
+             ? part
+             : nullptr;
 }
 
 // Requires that the store has answered a request that was sent after `parts` were bound.
@@ -307,7 +308,8 @@ class ShardExpirer {
       for (auto entry = entries.begin();
            entry != entries.end() && entry->first <= max_time && !IsFull(names); ++entry) {
         // The index keeps the parts of a deferred drop until their purge (S37).
-        if ((!is_resident || HasStartedTtl(entry->second)) && !IsNameLocked(*shard_, entry->second)) {
+        if ((!is_resident || HasStartedTtl(entry->second)) &&
+            !IsNameLocked(*shard_, entry->second)) {
           names.emplace_back(entry->second);
         }
       }
@@ -372,7 +374,8 @@ Task<> ExpireParts(PoolAccess& pool, OwnLog& own_log) {
         return false;
       }
       expirers.erase(id);
-      return shard->state().GetMinExpiryTimeMs() == UINT64_MAX && shard->ttl_timers().ends().empty();
+      return shard->state().GetMinExpiryTimeMs() == UINT64_MAX &&
+             shard->ttl_timers().ends().empty();
     });
   }
 }

@@ -5,15 +5,16 @@
 // stopped all its clocks since the store's last reply. So the TTL is pending at first, and only a
 // timer can end it. A later record, by any leader, stores a start that follows a new reply. That
 // record is unconditional: to log it only after a detected pause, each commit would have to compare
-// the clocks before its acknowledgement, and each successor would have to find the cases in between.
+// the clocks before its acknowledgement, and each successor would have to find the cases in
+// between.
 #pragma once
 
 #include "leader/own_log.h"
 
 namespace deed {
 
-// Logs the starts of the pending TTLs and the removals in the shards that the node leads. Every node
-// that writes runs it. Never returns.
+// Logs the starts of the pending TTLs and the removals in the shards that the node leads. Every
+// node that writes runs it. Never returns.
 Task<> ExpireParts(PoolAccess& pool, OwnLog& own_log);
 
 // Logs those starts before the node closes. Otherwise the TTLs would start with the next leader.

@@ -144,14 +144,16 @@ Task<Status> HandleGetObject(const S3Call& call) {
     range.reset();
     DEED_CO_ASSIGN_OR_RETURN(object, co_await call.backend.GetObject(call.request, range));
   }
-  const std::optional<bool> is_precondition_met = EvaluateCondition(call, object.info, "If-Match", "If-Unmodified-Since");
+  const std::optional<bool> is_precondition_met =
+      EvaluateCondition(call, object.info, "If-Match", "If-Unmodified-Since");
   if (is_precondition_met == false) {
     co_return MakeS3Error(S3ErrorCode::kPreconditionFailed,
                           "If-Match or If-Unmodified-Since does not hold");
   }
   HttpResponse response{.headers = BuildObjectHeaders(object.info)};
   DEED_CO_RETURN_IF_ERROR(OverrideHeaders(call.target, response.headers));
-  const std::optional<bool> is_copy_current = EvaluateCondition(call, object.info, "If-None-Match", "If-Modified-Since");
+  const std::optional<bool> is_copy_current =
+      EvaluateCondition(call, object.info, "If-None-Match", "If-Modified-Since");
   if (is_copy_current == true) {
     response.status = 304;
     co_return co_await call.Respond(std::move(response));

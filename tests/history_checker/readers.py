@@ -30,7 +30,7 @@ async def observe_earlier_time(recorder, node, namespace):
             namespace,
             "",
             get_versions(result[1]),
-            *recorder.get_restore_bounds(instant),
+            *recorder.get_restore_bounds(instant, reply),
             repr(reply),
         )
 

@@ -240,7 +240,7 @@ class RecordChecker:
             if self.is_complete:
                 raise UnexplainedObservationError("version of no committed operation", unknown[:3])
             return
-        # The time of a transaction in a restore precedes its commit instant (S69).
+        # The time of a transaction in a restore precedes its commit instant (S261).
         is_restore = observation["kind"] == "restore_at"
         lower_bounds = self.start_times if is_restore else self.earliest
         start, end, applied, unapplied = self.find_instant(

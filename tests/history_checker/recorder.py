@@ -106,10 +106,22 @@ class Recorder:
             attributes = tuple(sorted(entry.get("attributes", {}).items()))
             self.listed_attributes.add(((namespace, entry["name"], entry["version"]), attributes))
 
-    def get_restore_bounds(self, instant):
-        """Returns the period in which the state that is restored for `instant` was current."""
-        error_s = MAX_CORRECTED_CLOCK_ERROR_S if self.options.has_clock_errors else 0.002
-        return instant - 1 - error_s, instant + error_s
+    def get_restore_bounds(self, instant, reply, is_unsplit=False):
+        """Returns the period in which the state that `reply` has for `instant` was current."""
+        if "state_time_ms" not in reply.json:  # From an earlier release.
+            earliest, latest = instant - 1, instant
+        else:
+            latest = reply.json["state_time_ms"] / 1000
+            earliest = instant - 1 if is_unsplit else latest
+            if latest > instant:
+                self.report_violation("VIEW4", "the state is later than its time", instant, reply)
+        if not self.options.has_clock_errors:
+            return earliest - 0.002, max(earliest, latest) + 0.002
+        max_lead_s = max(0, *self.options.clock_offsets)  # The faster clock gives the time (S261).
+        return (
+            earliest - MAX_CORRECTED_CLOCK_ERROR_S - max_lead_s,
+            max(earliest, latest) + MAX_CORRECTED_CLOCK_ERROR_S,
+        )
 
     def was_transferred_since(self, namespace, start_time):
         """A rename or an exchange of a table may end its feed."""

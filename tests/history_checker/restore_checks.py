@@ -1,5 +1,6 @@
 """Compares views, snapshots, restores and undone drops with the model of a single writer."""
 
+import itertools
 import random
 import time
 
@@ -154,6 +155,8 @@ class RestoreChecks(ReadChecks):
                     and self.recorder.options.are_private_namespaces_unsplit
                     else 0
                 )
+                if valid_until == 0 and not await self.has_exact_state_before(record):
+                    return
                 await self.restore_copy(
                     record["home"],
                     {"before": record["id"]},
@@ -162,6 +165,20 @@ class RestoreChecks(ReadChecks):
                     valid_until,
                     is_view=False,
                 )
+
+    async def has_exact_state_before(self, record):
+        """A split table gives a logged cut instead, which this checks."""
+        timeline = list(
+            itertools.takewhile(lambda entry: entry[0] < record["start"], self.timeline)
+        )
+        reply = await self.recorder.send_request(
+            "POST",
+            get_path(record["home"], "restores"),
+            {"before": record["id"], "dry_run": True, "prefix": self.prefix or None},
+        )
+        if reply.status == 200 and "state_time_ms" in reply.json and timeline:
+            await self.compare_earlier_state(record["home"], reply, float("inf"), timeline)
+        return reply.status == 200 and "state_time_ms" not in reply.json
 
     async def drop_and_undo(self):
         recorder, namespace = self.recorder, random.choice(self.namespaces)
@@ -251,7 +268,7 @@ class RestoreChecks(ReadChecks):
         recorder.uncertain_prefixes.discard(self.index)
 
     async def restore_at_time(self):
-        """The state at a time must have been current at most a second earlier."""
+        """The state at a time must have been current at its reported time."""
         recorder, namespace = self.recorder, random.choice(self.namespaces)
         if len(self.timeline) < 3:
             return
@@ -260,56 +277,61 @@ class RestoreChecks(ReadChecks):
         )
         if instant < self.timeline[0][1] + 1.1 or instant > time.time():
             return
-        ends = [end for _, end, _ in self.timeline[1:]] + [float("inf")]
-        earliest, latest = recorder.get_restore_bounds(instant)
-        states = [
-            state
-            for (start, _, state), end in zip(self.timeline, ends, strict=True)
-            if start <= latest and end >= earliest
-        ]
+        timeline = list(self.timeline)
         reply = await recorder.send_request(
             "POST",
             get_path(namespace, "restores"),
             {"time_ms": int(instant * 1000), "dry_run": True, "prefix": self.prefix or None},
         )
         recorder.counts[f"restore time_ms {reply.status}"] += 1
-        if reply.status == 200 and (
-            result := await recorder.list_parts(namespace, self.prefix, reply.json["revision"])
-        ):
-            actual = get_versions(result[1])
-
-            def is_equal(state):
-                return actual == {
-                    name: part.version
-                    for name, part in self.get_parts(namespace, state=state).items()
-                }
-
-            names = (
-                list(self.get_parts(namespace, state=states[0] | states[-1]))[-40:]
-                if states
-                else []
+        if reply.status == 200:
+            is_unsplit = (
+                recorder.options.are_private_namespaces_unsplit
+                and namespace not in recorder.read_namespaces
             )
-            await recorder.check_resolves_at_revision(
-                namespace, reply.json["revision"], actual, names, 0
+            await self.compare_earlier_state(namespace, reply, instant, timeline, is_unsplit)
+
+    async def compare_earlier_state(self, namespace, reply, instant, timeline, is_unsplit=False):
+        """The revision of `reply` must have one of the states of `timeline`."""
+        recorder = self.recorder
+        earliest, latest = recorder.get_restore_bounds(instant, reply, is_unsplit)
+        if earliest < timeline[0][1]:  # The model has forgotten that state.
+            return
+        result = await recorder.list_parts(namespace, self.prefix, reply.json["revision"])
+        if not result:
+            return
+        actual = get_versions(result[1])
+        ends = [end for _, end, _ in timeline[1:]] + [float("inf")]
+        states = [
+            state
+            for (start, _, state), end in zip(timeline, ends, strict=True)
+            if start <= latest and end >= earliest
+        ]
+
+        def is_equal(state):
+            parts = self.get_parts(namespace, state=state)
+            return actual == {name: part.version for name, part in parts.items()}
+
+        names = (
+            list(self.get_parts(namespace, state=states[0] | states[-1]))[-40:] if states else []
+        )
+        await recorder.check_resolves_at_revision(
+            namespace, reply.json["revision"], actual, names, 0
+        )
+        recorder.counts["compared state at a time"] += 1
+        if not any(map(is_equal, states)):
+            recorder.report_violation(
+                "VIEW4",
+                "state at a time differs from the model",
+                namespace,
+                instant,
+                reply,
+                [
+                    (round(start - latest, 3), round(end - latest, 3), round(next_end - latest, 3))
+                    for (start, end, state), next_end in zip(timeline, ends, strict=True)
+                    if is_equal(state)
+                ][-3:],
             )
-            recorder.counts["compared state at a time"] += 1
-            if not any(map(is_equal, states)):
-                recorder.report_violation(
-                    "VIEW4",
-                    "state at a time differs from the model",
-                    namespace,
-                    instant,
-                    reply,
-                    [
-                        (
-                            round(start - instant, 3),
-                            round(end - instant, 3),
-                            round(next_end - instant, 3),
-                        )
-                        for (start, end, state), next_end in zip(self.timeline, ends, strict=True)
-                        if is_equal(state)
-                    ][-3:],
-                )
 
     async def take_snapshot(self):
         recorder, namespace, target = (

@@ -27,7 +27,7 @@ constexpr Duration kCollectionTime = 40s;
 class ViewTest : public ::testing::TestWithParam<bool> {
  protected:
   explicit ViewTest(std::chrono::seconds retention = 5s,
- Duration cut_interval = ShardingTuning().publication_interval) {
+                    Duration cut_interval = ShardingTuning().publication_interval) {
     sim::NodeConfig& config = cluster_.default_config();
     config.tuning.sharding.publication_interval = cut_interval;
     config.options.collector = {.interval = 1s, .retention = retention, .undo_period = 10min};

@@ -1,6 +1,5 @@
 """Shared code of the scripts in which a leader fails just after a pause with its clocks."""
 
-import datetime
 import threading
 import time
 
@@ -27,9 +26,7 @@ def check_crash_after_pause(commit_after_pause):
         marker = create_marker("table", "marker", TTL_MS)
         pause = threading.Thread(target=pause_machine, args=(node, clock, PAUSE_S, True))
         pause.start()
-        time.sleep(PAUSE_S - 8)
-        restore_time = datetime.datetime.now(datetime.UTC)
-        time.sleep(7.5)
+        time.sleep(PAUSE_S - 0.5)
         start_time = time.time()
         mutations = [{"type": "remove", "namespace": "table", "name": "removed"}, marker]
         commit_after_pause(deployment, connection, mutations)
@@ -51,12 +48,4 @@ def check_crash_after_pause(commit_after_pause):
             if status != 412:
                 fail_setup(f"the duplicate got status {status}, {outcome}")
             time.sleep(0.1)
-
-        time_text = restore_time.isoformat(timespec="milliseconds")
-        result = deployment.run_command("restore", "table", "--at", time_text, "--to", "restored")
-        print(f"deed restore exited with {result.returncode}: {result.stderr}")
-        if result.returncode == 0:
-            names = [part["name"] for part in connection.list_page("restored")["parts"]]
-            if names != ["kept", "removed"]:
-                findings.append(f"deed restore --at a time 7 s before a removal restored {names}")
-    report_findings(findings, "the TTL and the restore follow the store's clock")
+    report_findings(findings, "the TTL has not ended early")

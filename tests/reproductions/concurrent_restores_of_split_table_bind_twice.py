@@ -22,7 +22,7 @@ from _backup import (
     stage_files,
 )
 from _deployment import report_findings, wait_until
-from _shards import Connection, run_threads, split_namespace
+from _shards import Connection, run_threads, split_namespace, wait_for_logged_cut
 
 PART_COUNT = 4000
 
@@ -40,9 +40,7 @@ def main():
             "table",
             {f"p{index:05}": {"rows": b"%d\n" % index} for index in range(PART_COUNT)},
         )
-        time.sleep(
-            6
-        )  # No other change is near the time of the mistake, so that S91 permits the restore.
+        wait_for_logged_cut(node, "table")
         mistake = Connection(node).publish_part("table", "mistake")
         time.sleep(1)
         command = (

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""TTL2, TX13, VIEW4: one wrong clock shortens no TTL, and selects no wrong state for a restore.
+"""TTL2: a pause of a leader with its clocks shortens no TTL.
 
 A node is paused for 20 s like a virtual machine, with its wall clock and its monotonic clock. A
 transaction that has waited meanwhile removes a part and puts a marker with a ttl_ms of 15,000. The

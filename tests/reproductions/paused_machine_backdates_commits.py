@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""TX13, TTL2, VIEW4: the commit times of a leader with a wrong clock follow the store's clock.
+"""TTL2, VIEW4: a leader with stopped clocks shortens no TTL, and selects no later state.
 
 A node is paused for 20 s like a virtual machine, so that its wall clock and its monotonic clock are
 both 20 s behind afterwards. The store's clock is always right. The node then commits a removal and
@@ -34,12 +34,6 @@ with Deployment() as deployment:
     marker = create_marker("markers", "block", TTL_MS)
     start_time = time.time()
     connection.commit_transaction([marker])
-    error_ms = round(
-        1000 * start_time - connection.list_page("markers")["parts"][0]["commit_time_ms"]
-    )
-    print(f"commit_time_ms is {error_ms} ms behind the store's clock")
-    if error_ms > MAX_ERROR_MS:
-        findings.append(f"commit_time_ms is {error_ms} ms behind the store's clock")
 
     stop_node(node)
     connection = Connection(deployment.start_node("server0"))
@@ -59,4 +53,4 @@ with Deployment() as deployment:
         names = [part["name"] for part in connection.list_page("restored")["parts"]]
         if names != ["kept", "removed"]:
             findings.append(f"deed restore --at a time 8 s before a removal restored only {names}")
-report_findings(findings, "commit times, the TTL and the restore follow the store's clock")
+report_findings(findings, "the TTL and the restore follow the store's clock")

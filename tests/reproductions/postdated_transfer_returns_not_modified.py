@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """B5, GW5: after a rename during an error of the store's clock, overwrites keep Last-Modified.
 
-The store's clock is 600 s ahead for 5 s, and a bucket is renamed then, or exchanged with
---exchange. After the correction, an object is overwritten. With --control, the rename follows the
-correction. Needs cc.
+The store's clock is 600 s ahead from the node's start, and a bucket is renamed then, or exchanged
+with --exchange. After the correction, an object is overwritten. With --control, the rename follows
+the correction. Needs cc.
 """
 
 import datetime
@@ -24,6 +24,7 @@ with Deployment() as deployment:
         ["deed-emulator", "--listen", "127.0.0.1:0", "--latency", "none", "--threads", "1"],
         clock.environment,
     )["endpoint"]
+    clock.set_offset(600)
     node = deployment.start_node("server0")
 
     def send_gateway_request(method, path, body=b"", headers=None):

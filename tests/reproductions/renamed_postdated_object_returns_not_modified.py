@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """B5, GW5: a date condition misses the overwrite of a postdated object after a rename.
 
-The store's clock is 600 s ahead for 5 s, while an object is written. After the correction, its
+The store's clock is 600 s ahead while a node starts and writes an object. After the correction, its
 bucket is renamed, and the object is overwritten. With --control, it is not renamed. Needs cc.
 """
 
@@ -22,6 +22,7 @@ with Deployment() as deployment:
         ["deed-emulator", "--listen", "127.0.0.1:0", "--latency", "none", "--threads", "1"],
         clock.environment,
     )["endpoint"]
+    clock.set_offset(600)
     node, bucket = deployment.start_node("server0"), "table"
 
     def send_gateway_request(method, key, body=b"", headers=None):
@@ -29,7 +30,6 @@ with Deployment() as deployment:
         return send_s3_request(node["s3_url"], GATEWAY_CREDENTIALS, method, path, body, {}, headers)
 
     require(send_gateway_request("PUT", "first", b"data")[0] == 200, "a PUT failed")
-    clock.set_offset(600)
     for _ in range(10):
         require(send_gateway_request("PUT", KEY, b"old")[0] == 200, "a PUT failed")
         time.sleep(0.5)

@@ -22,7 +22,7 @@ from _backup import (
     stage_files,
 )
 from _deployment import report_findings, wait_until
-from _shards import Connection, split_namespace
+from _shards import Connection, split_namespace, wait_for_logged_cut
 
 PART_COUNT = 4000
 
@@ -40,7 +40,7 @@ def main():
             "table",
             {f"p{index:05}": {"rows": b"%d\n" % index} for index in range(PART_COUNT)},
         )
-        time.sleep(6)  # S91 permits the restore if no other change is near the mistake.
+        wait_for_logged_cut(node, "table")
         mistake = Connection(node).publish_part("table", "mistake")
         time.sleep(1)
         command = (

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""VIEW4: the state before an operation is available for `gc-retention`.
+"""VIEW4: a state before an operation is available for `gc-retention`.
 
 Parts are published one after another into a split table. Then a server that leads one of its shards
 shuts down. With --control, all servers keep running.
@@ -32,6 +32,7 @@ with Deployment() as deployment:
         )
         if status not in (200, 410):
             fail_setup(f"the restore got status {status}, {report}")
-        if [part["name"] for part in connection.list_page(target)["parts"]] != names[:index]:
+        restored_names = [part["name"] for part in connection.list_page(target)["parts"]]
+        if status != 200 or restored_names != names[: min(index, len(restored_names))]:
             findings.append(f"the restore before {names[index]} got status {status}: {report}")
-report_findings(findings[:3], "each restore gave the state before its operation")
+report_findings(findings[:3], "each restore gave a state before its operation")

@@ -11,7 +11,7 @@ import sys
 import time
 
 from _deployment import Deployment, generate_operation_id, report_findings
-from _shards import Connection, fail_setup, split_namespace
+from _shards import Connection, fail_setup, split_namespace, wait_for_logged_cut
 
 is_control = "--control" in sys.argv
 with Deployment() as deployment:
@@ -23,7 +23,7 @@ with Deployment() as deployment:
     connection = Connection(nodes[0])
     for name in ("p1", "p2", "p3"):
         connection.publish_part("table", name)
-    time.sleep(6)  # S91 permits the restore if no other change is near the operation.
+    wait_for_logged_cut(nodes[0], "table")
     before_id = connection.publish_part("table", "mistake")["operation_id"]
     time.sleep(1)
     request = {"to_namespace": "copy", "before": before_id, "prefix": "p"}

@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from _deployment import Deployment, report_findings
-from _shards import Connection, fail_setup, spread_namespace
+from _shards import Connection, fail_setup, spread_namespace, wait_for_logged_cut
 
 libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or fail_setup(
     "libfaketime is not installed"
@@ -44,7 +44,7 @@ with Deployment() as deployment:
     for name in (f"part{index}" for index in range(20)):
         version = connection.publish_part("table", name)["parts"][0]["version"]
         names_by_shard[f"table#{int(version.split('-')[1]) % 256}"] = name
-    time.sleep(6)  # S91 permits the restore if no other change is near the mistake.
+    wait_for_logged_cut(nodes[0], "table")
     leaders = [
         (index, names_by_shard[shard])
         for index, node in enumerate(nodes)

@@ -157,8 +157,7 @@ Task<Result<pb::Reply>> PartLister::ReadPage(const std::string& namespace_name,
     }
     const pb::Reply::Listing& listing = reply.listing();
     *list.mutable_position() = listing.position();  // If it expires, a first page starts again.
-    DEED_CO_RETURN_IF_ERROR(
-        co_await AddRemovedParts(namespace_name, listing, removed, deadline));
+    DEED_CO_RETURN_IF_ERROR(co_await AddRemovedParts(namespace_name, listing, removed, deadline));
     scan.set_limit(scan.limit() - reply.parts().size() - reply.common_prefixes().size());
     if (page.parts().empty()) {
       page.mutable_parts()->Swap(reply.mutable_parts());
@@ -183,7 +182,7 @@ Task<Result<pb::Reply>> PartLister::ReadPage(const std::string& namespace_name,
 }
 
 Task<Status> PartLister::AddRemovedParts(const std::string& namespace_name,
-const pb::Reply::Listing& listing, RemovedEntries& entries,
+                                         const pb::Reply::Listing& listing, RemovedEntries& entries,
                                          TimePoint deadline) {
   runtime_.Count<"node.listed_recent_removals">(listing.removed_parts().size());
   for (const pb::Part& part : listing.removed_parts()) {
@@ -199,9 +198,9 @@ const pb::Reply::Listing& listing, RemovedEntries& entries,
     if (!added_slots.emplace(versions->log_id(), versions->sequence()).second) {
       co_return Status();
     }
-    co_return co_await AddSegment({namespace_name, listing.position().index(),
-                                   versions->log_id(), versions->sequence()},
-                                  entries, deadline);
+    co_return co_await AddSegment(
+        {namespace_name, listing.position().index(), versions->log_id(), versions->sequence()},
+        entries, deadline);
   };
   DEED_CO_RETURN_IF_ERROR(
       co_await RunInParallel(runtime_, small_removals.size(), kMaxSegmentsInFlight,

@@ -54,9 +54,8 @@ class PartLister {
   Task<Result<MergedPage>> MergeShardPages(const std::string& namespace_name,
                                            const pb::Request::List& list, uint64_t shard_limit,
                                            const pb::RevisionToken& revision, TimePoint deadline);
-  Task<Status> AddRemovedParts(const std::string& namespace_name,
-                               const pb::Reply::Listing& listing, RemovedEntries& entries,
-                               TimePoint deadline);
+  Task<Status> AddRemovedParts(const std::string& namespace_name, const pb::Reply::Listing& listing,
+                               RemovedEntries& entries, TimePoint deadline);
   Task<Status> AddSegment(CacheKey key, RemovedEntries& entries, TimePoint deadline);
   void AddToCache(CacheKey key, std::vector<PartPointer> parts);
   void EvictCacheEntries();

@@ -67,7 +67,8 @@ bool IsUnchanged(const pb::Reply& collected, const pb::Reply& verified) {
                                &pb::Intent::try_id);
 }
 
-pb::Cut CreateCut(uint32_t generation, uint32_t first_shard_number, const std::vector<pb::Reply>& replies) {
+pb::Cut CreateCut(uint32_t generation, uint32_t first_shard_number,
+                  const std::vector<pb::Reply>& replies) {
   pb::Cut cut;
   cut.set_generation(generation);
   cut.set_first_shard_number(first_shard_number);
@@ -353,8 +354,9 @@ Task<Result<pb::RevisionToken>> ShardedReader::FindCut(std::string namespace_nam
       : MakeUnappliedTransactionError(search.namespace_name);
 }
 
-Task<Result<std::optional<pb::Cut>>> ShardedReader::TryCutForPublication(
-    std::string namespace_name, int lease_factor, TimePoint deadline) {
+Task<Result<std::optional<pb::Cut>>> ShardedReader::TryCutForPublication(std::string namespace_name,
+                                                                         int lease_factor,
+                                                                         TimePoint deadline) {
   CutSearch search{std::move(namespace_name), runtime_.GetTime()};
   search.lease_factor = lease_factor;
   search.is_for_publication = true;

@@ -57,8 +57,7 @@ class ShardedReader {
   // One try of FindCut, with `lease_factor` times its first leases. Returns nullopt if the shards
   // have changed.
   Task<Result<std::optional<pb::Cut>>> TryCutForPublication(std::string namespace_name,
-                                                                      int lease_factor,
-                                                                      TimePoint deadline);
+                                                            int lease_factor, TimePoint deadline);
 
   // Returns false if the namespace had several shards when this node last heard of it.
   bool MayHaveOneShard(const std::string& namespace_name) const;

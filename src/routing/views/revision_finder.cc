@@ -71,22 +71,26 @@ std::optional<pb::Cut> SelectCut(const std::vector<pb::ShardReply>& replies) {
   const auto numbers = GetShardNumbers(map, generation);
   std::optional<pb::Cut> latest;
   pb::Cut move;
+  move.set_time_ms(UINT64_MAX);  // It was decided before any shard has applied it.
   move.set_first_shard_number(numbers.front());
   for (const uint32_t number : numbers) {
     const pb::ShardReply& reply = replies[number];
-    if (const pb::Cut& cut = reply.logged_cut();
-        reply.has_logged_cut() && cut.generation() == generation && (!latest || PrecedesCut(*latest, cut))) {
+    if (const pb::Cut& cut = reply.logged_cut(); reply.has_logged_cut() &&
+                                                 cut.generation() == generation &&
+                                                 (!latest || PrecedesCut(*latest, cut))) {
       latest = cut;
     }
     if (reply.has_move() && GetCurrentGeneration(reply.map()) == generation) {
       *move.add_positions() = reply.move().positions(0);
-      move.set_time_ms(std::max(move.time_ms(), reply.move().time_ms()));
+      move.set_time_ms(std::min(move.time_ms(), reply.move().time_ms()));
     }
   }
   return !latest && std::cmp_equal(move.positions_size(), numbers.size()) ? move : latest;
 }
 
-bool IsSplit(const pb::ShardMap& map) { return GetShardNumbers(map, GetCurrentGeneration(map)).size() > 1; }
+bool IsSplit(const pb::ShardMap& map) {
+  return GetShardNumbers(map, GetCurrentGeneration(map)).size() > 1;
+}
 
 Status MakeNotRetainedError(const RestoreRequest& request) {
   return MakeError(StatusCode::kExpired,
