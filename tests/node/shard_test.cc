@@ -200,26 +200,27 @@ TEST_F(ShardTest, AMergeWithAWrongVersionInAnyShardIsRefused) {
 TEST_F(ShardTest, AMergeLocksFirstIfASourceHasALaterCommitTime) {
   SplitUnderLoad();
   cluster.scheduler().RunFor(1s);
-  const uint32_t home_number = GetShardOfName(nodes[1]->core().components().shard_maps.Get("t"),
-                                              /*generation=*/1, "p_merged");
-  for (sim::SimNode* node : nodes) {
-    const bool is_home =
-        std::ranges::count(node->core().GetStatus().led_namespaces, GetShardName("t", home_number));
-    node->runtime().ShiftWallClock(is_home ? 0ms : 900ms);
-  }
-  uint64_t max_time_ms = 0;
-  for (size_t index = 0; index < names.size(); ++index) {
-    Put put = CreatePut(*nodes[2], "t", names[index]);
-    put.overwrite = true;
-    outcomes[index] = Commit(*nodes[2], {{std::move(put)}});
-  }
-  const Result<PartPage> sources = ListPage(*nodes[2], {.prefix = "p"});
-  for (const PartInfo& part : sources->parts) {
-    max_time_ms = std::max(max_time_ms, part.commit_time_ms);
-  }
+  const pb::ShardMap map = nodes[1]->core().components().shard_maps.Get("t");
+  const auto get_shard = [&](const std::string& name) { return GetShardOfName(map, 1, name); };
+  const auto source = std::ranges::find_if(names, [&](const std::string& name) {
+    return get_shard(name) != get_shard("p_merged") && get_shard(name) != get_shard(names[0]);
+  });
+  ASSERT_NE(source, names.end());
+  const auto shift_clocks = [&](Duration shift) {
+    for (sim::SimNode* node : nodes) {
+      node->runtime().ShiftWallClock(shift);
+    }
+  };
+  shift_clocks(800ms);
+  Put put = CreatePut(*nodes[2], "t", *source);
+  put.overwrite = true;
+  outcomes[source - names.begin()] = Commit(*nodes[2], {{std::move(put)}});
+  shift_clocks(-800ms);
+  const uint64_t source_time_ms = ListPage(*nodes[2], {.prefix = *source})->parts[0].commit_time_ms;
+  ASSERT_GT(source_time_ms, cluster.runtime().GetWallTimeMs());
   EXPECT_THAT(Commit(*nodes[2], CreateMerge(*nodes[2], "p_merged")), IsCommitted());
   EXPECT_EQ(GetCounter("shard.refused_deferred_locks"), 1);
-  EXPECT_GE(ListPage(*nodes[2], {.prefix = "p"})->parts[0].commit_time_ms, max_time_ms);
+  EXPECT_GE(ListPage(*nodes[2], {.prefix = "p"})->parts[0].commit_time_ms, source_time_ms);
 }
 
 TEST_F(ShardTest, OnlyOneOfTwoMergesOfTheSameSourcesCommits) {
@@ -355,8 +356,12 @@ TEST_F(ShardTest, AReadOnlyNodeListsANamespaceThatKeepsChanging) {
 
 TEST_F(ShardTest, AnIdleNamespacePublishesNoCuts) {
   SplitUnderLoad();
-  cluster.scheduler().RunFor(50s);
-  EXPECT_EQ(GetCounter("shard.published_cuts") + GetCounter("shard.failed_publications"), 0);
+  cluster.scheduler().RunFor(25s);  // S262: its last changes get one.
+  const uint64_t cut_count = GetCounter("shard.published_cuts");
+  EXPECT_GT(cut_count, 0);
+  cluster.scheduler().RunFor(30s);
+  EXPECT_EQ(GetCounter("shard.published_cuts"), cut_count);
+  EXPECT_EQ(GetCounter("shard.failed_publications"), 0);
 }
 
 TEST_F(ShardTest, ASnapshotAndADropCoverAllShards) {

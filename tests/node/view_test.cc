@@ -230,6 +230,9 @@ TEST_P(ViewTest, ErasureEndsTheUndoOfAnIdleNamespace) {
 
 TEST_P(ViewTest, RestoreBeforeAnOperationHasExactlyTheEarlierOnes) {
   CommitMutation(CreatePut(GetNode(), "t", "earlier", contents_["earlier"] = "content"));
+  if (GetParam()) {
+    RunFor(25s);  // For a logged cut (S262).
+  }
   const OperationId id = CommitMutation(Rename{"t", "p5", "renamed"});
   CommitMutation(Remove{"t", "p6"});
   CommitMutation(CreatePut(GetNode(), "t", "later"));
