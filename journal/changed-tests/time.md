@@ -29,7 +29,7 @@
 | `SplitRestoreTest.KeepsItsStatesAfterAllLeadersHaveChanged`; the scripts `known_21_restore_reorders_with_clock_error` and `restore_expires_after_shard_move` | They accept any prefix of the publishes before the operation. The first bounds its age, the second spreads its publishes over two cuts, and the third still accepts no `expired`. | A |
 | `SplitRestoreTest.UndoOfAMergeBindsNoSourceBesideItsOutput`, `ARestartWithAnotherRevisionEndsTheEarlierCall`, `ARetryBindsNothingAfterARestartWithAnotherRevision`, `ConcurrentRestoreTest`, `ViewTest.RestoreBeforeAnOperationHasExactlyTheEarlierOnes`; the scripts that call `wait_for_logged_cut` | They wait for a cut before the operation. Their assertions are unchanged. | A |
 | `RetainedStateTest.StateAtAnyTimeHasEachTransactionWhole` | It logs a cut every 300 ms, and samples 4 s instead of 0.4 s. | A |
-| `ShardTest.AnIdleNamespacePublishesNoCuts` | It expects a cut of the last changes, and none afterwards. | A |
+| `ShardTest.AnIdleNamespacePublishesNoCuts` | It expects one cut of the last changes, and one more if its shards change their leaders. `SplitRestoreTest.TheLastChangeBeforeAnIdlePeriodHasACutWithItsTime` expects no further cut. | A |
 | `RetentionTest.ATimeBetweenTwoClocksThatDisagreedSelectsNoState`, now `...NoLaterState`; `TtlTest.TimesAfterAnErrorOfTheStoreClockSelectTheirStates`; `PausedClockTtlTest` | They check the selected parts instead of `expired`. For a commit before the store's first reply, the last one expects the later state. | B, C |
 | `TtlTest.An(Un)acknowledgedCommitOfAPausedLeaderKeepsItsTimesAfterACrash`, now `...ItsTtl...`; the scripts `paused_leader_fails_before_correction` and `paused_leader_fails_before_reply` | They no longer check a restore. The check of the TTL is unchanged. | C |
 | The script `paused_machine_backdates_commits` | It no longer checks `commit_time_ms`. The checks of the TTL and the restore are unchanged. | C |

@@ -356,11 +356,11 @@ TEST_F(ShardTest, AReadOnlyNodeListsANamespaceThatKeepsChanging) {
 
 TEST_F(ShardTest, AnIdleNamespacePublishesNoCuts) {
   SplitUnderLoad();
-  cluster.scheduler().RunFor(25s);  // S262: its last changes get one.
-  const uint64_t cut_count = GetCounter("shard.published_cuts");
-  EXPECT_GT(cut_count, 0);
-  cluster.scheduler().RunFor(30s);
-  EXPECT_EQ(GetCounter("shard.published_cuts"), cut_count);
+  const uint64_t release_count = GetCounter("node.releases");
+  cluster.scheduler().RunFor(50s);
+  // S262: its last changes get one, and a new leader does not know that.
+  EXPECT_GE(GetCounter("shard.published_cuts"), 1);
+  EXPECT_LE(GetCounter("shard.published_cuts"), GetCounter("node.releases") > release_count ? 2 : 1);
   EXPECT_EQ(GetCounter("shard.failed_publications"), 0);
 }
 
