@@ -1,6 +1,6 @@
 # A brief error of the store's clock postdates commits
 
-**Partly open. Found by** the model-run tester `ttl_memory_fixes`, in the fix of [paused_machine_backdates_commits](paused_machine_backdates_commits.md).
+**Its remainder is [fixed](store_clock_step_postdates_last_modified.md). Found by** the model-run tester `ttl_memory_fixes`, in the fix of [paused_machine_backdates_commits](paused_machine_backdates_commits.md).
 
 **How it showed.** The store's clock was 10 minutes ahead for 5 s. Afterwards, `deed restore --at` was `expired` for 10 minutes, and the gateway answered 304 for an overwritten object and ignored `If-Unmodified-Since`. Version 0.5.0 was right.
 

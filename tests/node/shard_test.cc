@@ -360,7 +360,8 @@ TEST_F(ShardTest, AnIdleNamespacePublishesNoCuts) {
   cluster.scheduler().RunFor(50s);
   // S262: its last changes get one, and a new leader does not know that.
   EXPECT_GE(GetCounter("shard.published_cuts"), 1);
-  EXPECT_LE(GetCounter("shard.published_cuts"), GetCounter("node.releases") > release_count ? 2 : 1);
+  EXPECT_LE(GetCounter("shard.published_cuts"),
+            GetCounter("node.releases") > release_count ? 2 : 1);
   EXPECT_EQ(GetCounter("shard.failed_publications"), 0);
 }
 

@@ -21,7 +21,7 @@ from .views import RestorableDrop, RestoreReport, View, ViewList
 
 _RENEWALS_PER_LEASE = 3
 _MIN_RENEWAL_S = 1.0  # The least timeout of a renewal, which takes a store write.
-_COUNT_NAMES = [field.name for field in dataclasses.fields(RestoreReport)][1:]
+_COUNT_NAMES = [field.name for field in dataclasses.fields(RestoreReport)][1:-1]
 
 
 def _decode_fields(result_type: type[T], body: Any) -> T:
@@ -32,7 +32,7 @@ def _restore_page(
     namespace: str, call_id: str, fields: dict[str, Any], current: Try
 ) -> dict[str, Any]:
     def decode_reply(body: Any) -> dict[str, Any] | None:
-        _decode_fields(RestoreReport, body)
+        _decode_fields(RestoreReport, {"state_time_ms": None} | body)
         is_later = not body["truncated"] or body["next_start_after"] > fields.get("start_after", "")
         return body if is_later and fields.get("revision") in (None, body["revision"]) else None
 
