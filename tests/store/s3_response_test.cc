@@ -37,6 +37,21 @@ class S3ResponseTest : public testing::Test {
   BlockingStore store_{server_.GetOptions()};
 };
 
+TEST_F(S3ResponseTest, WriteAndMissingObjectReportTheDateOfTheirReply) {
+  const std::pair<std::string, std::string> date("Date", "Sun, 06 Nov 1994 08:49:37 GMT");
+  constexpr uint64_t kTimeMs = 784'111'777'000;
+  server_.SetResponse(404, "<Error><Code>NoSuchKey</Code></Error>", {date});
+  EXPECT_EQ(GetStoreTimeMs(store_.Get({.key = "a"}).status()), kTimeMs);
+
+  const auto store_time_ms = std::make_shared<std::optional<uint64_t>>();
+  server_.SetResponse(500, "<Error><Code>InternalError</Code></Error>", {date});
+  ASSERT_FALSE(store_.Put({.key = "a", .store_time_ms = store_time_ms}).ok());
+  EXPECT_EQ(*store_time_ms, std::nullopt);
+  server_.SetResponse(200, "", {{"ETag", "\"token\""}, date});
+  ASSERT_TRUE(store_.Put({.key = "a", .store_time_ms = store_time_ms}).ok());
+  EXPECT_EQ(*store_time_ms, kTimeMs);
+}
+
 TEST_F(S3ResponseTest, ErrorsHaveTypedDetails) {
   const std::string message(500, 'm');
   server_.SetResponse(503, "<Error><Code>SlowDown</Code><Message>" + message + "</Message></Error>",
@@ -44,7 +59,7 @@ TEST_F(S3ResponseTest, ErrorsHaveTypedDetails) {
   const Status status = store_.Put({.key = "a"}).status();
   EXPECT_THAT(status.GetDetail<StoreError>(),
               testing::Pointee(FieldsAre(StoreErrorKind::kThrottled, 503, "SlowDown", message,
-                                         "4442587FB7D0A2F9")));
+                                         "4442587FB7D0A2F9", std::nullopt)));
   EXPECT_THAT(status.message(), HasSubstr("4442587FB7D0A2F9"));
 
   const auto get_kind = [this](std::string key) {
