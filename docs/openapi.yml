@@ -153,6 +153,11 @@ paths:
     parameters:
     - {$ref: '#/components/parameters/namespace'}
     - {$ref: '#/components/parameters/operation_id'}
+    - name: first_name
+      in: query
+      description: The first name of the operation in its home. It excludes the outcomes of other uses of the id.
+      allowEmptyValue: true
+      schema: {type: string}
     - {$ref: '#/components/parameters/timeout_ms'}
     get:
       operationId: waitForOperation
@@ -745,7 +750,7 @@ components:
           type: array
           items: {$ref: '#/components/schemas/BoundName'}
         revision: {type: string}
-        shard_key_delimiter: {type: string}
+        first_name: {type: string}
         reason: {type: string}
         message: {type: string}
         principal: {type: string}

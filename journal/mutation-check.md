@@ -255,6 +255,11 @@ The mutants of the claim lease and of S139 went with [that code](bugs/known_k13_
 `import_ignores_forgotten_marker`, `import_leaves_decided_offset`, `import_without_notice` and `restart_ignores_claims` name unit tests, because no scenario restarts an import or imports an export.
 `staging_needs_no_claim` does too, because the scenario resumes a run at most 2 s after the start of a recovery, which is rarely after its end.
 
+## Changes for 0.7.0: operation ids
+
+The mutants of S110 and `claim_kept_in_new_generation` went with [the claims in the home](home-claims.md). `own_claim_reported_as_abort` names a unit test, because only an earlier release has stored such a claim.
+`shard_of_first_name_aborts` does, because the scenario states no wrong first name, and `ambiguous_claim_followed` does, because it needs two uses with different homes and an abort before their execution.
+
 ## The run on 0.6.0
 
 All 363 mutants of 6b1a7d9c ran in one call, with at most 1,500 seeds each, after `require_ignores_version` had been repaired, since it did not compile. A check of the simulator caught 314, a unit test 39, and 2 crashed. Eight survived:

@@ -45,7 +45,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
         [f"SCENARIO_{name}"] for name in ("PROPERTIES", "SEQUENCE", "ORDER", "EXPIRY", "VIEW")
     ],
     "transfer.pml": [[f"SCENARIO_{name}"] for name in ("PARTS", "VERSIONS", "VIEW", "TRACE")],
-    "id_claims.pml": [["SCENARIO_RETRY"], ["SCENARIO_ABORT"]],
+    "id_claims.pml": [[]],
     "published_cut.pml": [[]],
     "abandoned_try.pml": [[]],
     "views.pml": [[]],

@@ -1,153 +1,81 @@
 /*
- * Two operations use one id in a split namespace. The leader of the id's shard is replaced. One of
- * release 0.5 grants claims before they are in effect if it has stored a lease; a later one stores none.
+ * Two operations use one id. Each mutates the namespace T, which is split or joined once. Its home
+ * is T, or a namespace of its own, for which it needs a claim in T. Their first names may be equal.
  *
  * Properties:
- *   - At most one operation is executed (S48, S109, S110).
- *   - An operation is not executed, earlier or later, if a call has reported its id as aborted or
- *     as reused.
+ *   - An operation is executed at most once, and two with an equal first name never both (S220).
+ *   - An operation is not executed, earlier or later, if its own call, or a wait or an abort with
+ *     its first name, has reported it as aborted or as reused (S48, S109, S220).
+ *   - No operation is executed if an abort without a first name has reported `aborted`, or if one
+ *     with any first name has done so without following a claim (S45).
+ *   - A wait or an abort with a first name reports only a commit with that name (S220).
  *   - A submission is reported as aborted only after an abort (S140).
  *
- * Bounds: 3 shards, of which shard 0 is that of the id. One try of each operation, with any homes;
- * a retry of operation 1 or an abort; a wait; two changes of the leader, by takeover or by
- * release; one split or join.
+ * Bounds: one try of each operation and a retry of the first; one wait or one abort in T, with any
+ * of three first names or none; one takeover. An earlier release may have stored a claim of
+ * operation 1 in any shard of its home T.
  *
  * Abstractions:
- *   - Only the claims and the lease of shard 0 are appended before they are in effect. Every other
- *     reply waits for its proof (log.pml), so its record is in effect at once.
- *   - A lease either covers the id or does not. Receipts do not expire.
+ *   - Every reply waits for its proof (log.pml), so its record is in effect at once.
  *   - A reshard is one step (shard_map.pml). It matters only if it moves the id to a new
- *     generation, which has other shards after a split, and one shard after a join.
+ *     generation. Receipts do not expire.
+ *   - A shard's receipt never changes, so the shards are asked in one fixed order.
  */
 
 #define NONE 0
-#define ABORTED 3
 #define CLAIMED(operation) (operation)
+#define ABORTED 3
 #define EXECUTED(operation) (4 + operation)
-#define IS_EXECUTED(value) (value > 4)
+#define WRONG_SHARD 8
+#define IS_EXECUTED(value) (value == 5 || value == 6)
 #define DIGEST(value) (value % 4)
-#define NEEDS_FENCE 8
-#define WRONG_SHARD 12
-#define IS_JOINED (generation == 1 && is_join)
-#define HOME(operation) (IS_JOINED -> 0 : home[operation])
+/* A claim in the home has no home to follow, and counts like an abort. */
+#define IS_CLAIM(value) ((value == 1 || value == 2) && has_own_home[DIGEST(value)])
+#define IS_USE(value) (IS_EXECUTED(value) || IS_CLAIM(value))
 
-byte home[3]; /* by operation */
-byte receipt[3];
+/* Shard 0 is the root of T. Shards 3 and 4 are the operations' own homes. */
+#define OWN_HOME(operation) (2 + operation)
+#define SHARD(name, generation) (generation == is_join -> 0 : 1 + name / 2)
+#define NO_NAME 3
+
+byte first_name[3]; /* by operation */
+bit has_own_home[3];
+bit is_executed[3];
+bit is_rejected[3];
+byte receipt[5];
+byte unproven_claim_shard = 255;
 bit generation;
 bit is_join;
-bit is_lease_stored;
-
-/* The memory of the leader of shard 0. */
-byte appended_claim;
-bit is_lease_appended;
-bit is_lease_inherited;
-/* The memory of a replaced leader that has not noticed its seal. */
-bit can_old_leader_grant;
-byte old_leader_receipt;
-bit old_leader_generation;
-
-byte executed_operation;
-bit is_reported_rejected[3]; /* by operation */
-
-inline prove_log() {
-    receipt[0] = (appended_claim != NONE -> appended_claim : receipt[0]);
-    appended_claim = NONE;
-    is_lease_stored = is_lease_stored | is_lease_appended;
-    is_lease_appended = 0
-}
+bit has_abort;
 
 inline report_rejection(rejected) {
-    is_reported_rejected[rejected] = 1;
-    assert(executed_operation != rejected)
+    is_rejected[rejected] = 1;
+    assert(!is_executed[rejected])
 }
 
-#ifdef MUTANT_LOST_CLAIM_NOT_FENCED
-#define REQUIRES_FENCE(shard, value) 0
-#elif defined(MUTANT_HOME_OF_ID_NOT_FENCED)
-#define REQUIRES_FENCE(shard, value) (shard == 0 && value < ABORTED && is_lease_inherited)
-#else
-#define REQUIRES_FENCE(shard, value) (shard == 0 && value != ABORTED && is_lease_inherited)
-#endif
-
-/* Logs `value` unless the shard has a receipt, and replies after the proof. */
+/* Logs `value` unless the shard has a receipt. NONE is a lookup. */
 inline request(shard, value) {
     d_step {
         if
-        :: known_generation != generation -> reply = WRONG_SHARD
+        :: shard < 3 && known_generation != generation -> reply = WRONG_SHARD
         :: else ->
+            unproven_claim_shard = (unproven_claim_shard == shard -> 255 : unproven_claim_shard);
             if
-            :: shard == 0 -> prove_log(); may_have_lost_claim = is_lease_inherited
+            :: receipt[shard] == NONE && IS_EXECUTED(value) ->
+                assert(!is_executed[DIGEST(value)] && !is_rejected[DIGEST(value)]);
+                is_executed[DIGEST(value)] = 1;
+                assert(!(is_executed[1] && is_executed[2] && first_name[1] == first_name[2]));
+#ifdef REACH_TWO_OPERATIONS_EXECUTED
+                assert(!(is_executed[1] && is_executed[2]));
+#endif
             :: else
             fi;
-            if
-            :: receipt[shard] == NONE && REQUIRES_FENCE(shard, value) && !is_fenced ->
-                reply = NEEDS_FENCE
-            :: receipt[shard] != NONE -> reply = receipt[shard]
-            :: else ->
-                reply = value;
-                receipt[shard] = reply;
-                if
-                :: IS_EXECUTED(reply) ->
-                    assert(executed_operation == NONE && !is_reported_rejected[DIGEST(reply)]);
-                    executed_operation = DIGEST(reply);
-#ifdef REACH_EXECUTED_WITH_LOST_CLAIM
-                    assert(receipt[0] != NONE || appended_claim != NONE);
-#endif
-#ifdef REACH_EXECUTED_AFTER_FENCE
-                    assert(!is_fenced);
-#endif
-                :: else
-                fi
-            fi
-        fi
-    }
-}
-
 #ifdef MUTANT_CLAIM_GRANTED_BEFORE_EFFECT
-#define CAN_GRANT_EARLY 1
-#else
-#define CAN_GRANT_EARLY is_lease_stored
+            unproven_claim_shard =
+                (receipt[shard] == NONE && IS_CLAIM(value) -> shard : unproven_claim_shard);
 #endif
-
-inline claim() {
-    if
-    :: request(0, CLAIMED(operation))
-    :: d_step {
-        known_generation == generation && CAN_GRANT_EARLY && receipt[0] == NONE &&
-            (appended_claim == CLAIMED(operation) ||
-             appended_claim == NONE && (is_fenced || !REQUIRES_FENCE(0, CLAIMED(operation)))) ->
-        appended_claim = CLAIMED(operation);
-        reply = CLAIMED(operation)
-    }
-    :: d_step {
-        can_old_leader_grant && known_generation == old_leader_generation &&
-            (old_leader_receipt == NONE || old_leader_receipt == CLAIMED(operation)) ->
-        old_leader_receipt = CLAIMED(operation);
-        reply = CLAIMED(operation)
-    }
-    fi
-}
-
-/* Continues only if the shard has no executed receipt, which the caller would report instead. */
-inline abort_in(shard) {
-    atomic { request(shard, ABORTED); reply <= ABORTED }
-}
-
-inline abort_in_all_shards() {
-    abort_in(0);
-    if
-    :: known_generation == 1 && is_join
-    :: else -> abort_in(2); abort_in(1)
-    fi;
-    d_step { report_rejection(1); report_rejection(2) }
-}
-
-inline fence(shard) {
-    atomic {
-        if
-        :: shard != home[operation] && DIGEST(reply) == operation ->
-            request(shard, CLAIMED(operation))
-        :: else
+            receipt[shard] = (receipt[shard] == NONE -> value : receipt[shard]);
+            reply = receipt[shard]
         fi
     }
 }
@@ -161,131 +89,142 @@ inline fence(shard) {
 proctype submit(byte operation) {
     byte reply;
     bit known_generation;
-    bit is_fenced;
-    bit may_have_lost_claim;
 start:
     if
-    :: home[operation] == 0 || known_generation == 1 && is_join -> request(0, EXECUTED(operation))
-    :: else -> claim()
-    fi;
-    if
-    :: atomic { reply == NEEDS_FENCE -> reply = CLAIMED(operation) };
-        fence(1);
-        fence(2);
+    :: has_own_home[operation] ->
+#ifdef MUTANT_CLAIM_NOT_SENT
+        reply = CLAIMED(operation);
+#else
+        request(SHARD(first_name[operation], known_generation), CLAIMED(operation));
+#endif
         if
-        :: atomic { DIGEST(reply) == operation -> is_fenced = 1; goto start }
+        :: reply == CLAIMED(operation) -> request(OWN_HOME(operation), EXECUTED(operation))
         :: else
         fi
+    :: else -> request(SHARD(first_name[operation], known_generation), EXECUTED(operation))
+    fi;
+    if
+    :: atomic { reply == WRONG_SHARD -> known_generation = 1; goto start }
+    :: reply == EXECUTED(operation)
+    :: else -> d_step { assert(has_abort || !IS_REPORTED_AS_ABORTED); report_rejection(operation) }
+    fi
+}
+
+#ifdef MUTANT_FIRST_NAME_IGNORED
+#define MATCHES(value) 1
+#else
+#define MATCHES(value) (name == NO_NAME || first_name[DIGEST(value)] == name)
+#endif
+
+inline reject_operations(is_named) {
+    if
+    :: !is_named || first_name[1] == name -> report_rejection(1)
     :: else
     fi;
     if
-    :: reply == CLAIMED(operation) ->
-execute:
-        request(HOME(operation), EXECUTED(operation))
-    :: DIGEST(reply) == 3 - operation && home[operation] != 0 ->
-        if
-#ifndef MUTANT_DENIED_OPERATION_NOT_FENCED
-        /* An earlier try may have had a claim that is lost. */
-        :: may_have_lost_claim -> request(home[operation], CLAIMED(3 - operation))
-#endif
-        :: else ->
-            reply = (receipt[home[operation]] == EXECUTED(operation) -> EXECUTED(operation) : reply)
-        fi
-    :: else
-    fi;
-    if
-    :: atomic {
-        reply == WRONG_SHARD ->
-        known_generation = 1;
-        is_fenced = 0;
-#ifdef MUTANT_CLAIM_KEPT_IN_NEW_GENERATION
-        if :: old_leader_receipt == CLAIMED(operation) -> goto execute :: else fi;
-#endif
-        goto start
-    }
-    :: IS_REPORTED_AS_ABORTED ->
-#ifndef SCENARIO_ABORT
-        assert(false);
-#endif
-        abort_in_all_shards()
-    :: d_step { reply == CLAIMED(operation) -> report_rejection(operation) }
-    :: d_step { DIGEST(reply) == 3 - operation -> report_rejection(operation) }
+    :: !is_named || first_name[2] == name -> report_rejection(2)
     :: else
     fi
 }
 
-proctype abort_operation() {
+inline report_commit(value) {
+    assert(is_executed[DIGEST(value)] && (name == NO_NAME || first_name[DIGEST(value)] == name))
+}
+
+#define HAS_ALL_RECEIPTS (first != NONE && second != NONE)
+#define HOME_REPLY (name == 2 -> second : first)
+#ifdef MUTANT_OTHER_SHARD_REJECTS_OPERATION
+#define IS_REUSED (IS_USE(first) || IS_USE(second))
+#else
+#define IS_REUSED (IS_USE(HOME_REPLY) || HAS_ALL_RECEIPTS && (IS_USE(first) || IS_USE(second)))
+#endif
+
+/* A wait if `written` is NONE, and otherwise an abort. */
+proctype look_up(byte name; byte written) {
     byte reply;
+    byte first;
+    byte second;
+    byte selected;
     bit known_generation;
-    bit is_fenced;
-    bit may_have_lost_claim;
-    known_generation = generation;
-    abort_in_all_shards()
-}
-
-#define IS_REFUSED_IN(shard) (receipt[shard] != NONE && !IS_EXECUTED(receipt[shard]))
-
-/* Receipts in effect never change, so the order of the lookups does not matter. */
-proctype wait_for_operation() {
+    atomic { known_generation = generation; has_abort = written == ABORTED };
+    atomic { request(SHARD(0, known_generation), written); first = reply };
+    atomic { request(SHARD(2, known_generation), written); second = reply };
     d_step {
-        IS_REFUSED_IN(0) && (IS_JOINED || IS_REFUSED_IN(1) && IS_REFUSED_IN(2)) ->
-        report_rejection(1);
-        report_rejection(2)
-    }
+        if
+        :: first == WRONG_SHARD || second == WRONG_SHARD
+        :: else ->
+            if
+            :: name != NO_NAME ->
+                selected = (IS_USE(HOME_REPLY) && MATCHES(HOME_REPLY) -> HOME_REPLY : NONE);
+                if
+                :: selected == NONE && IS_REUSED -> reject_operations(1)
+                :: else
+                fi
+            :: else ->
+                selected = (IS_EXECUTED(second) || !IS_USE(first) -> second : first);
+#ifndef MUTANT_AMBIGUOUS_CLAIM_FOLLOWED
+                selected = (IS_CLAIM(first) && IS_CLAIM(second) && first != second -> NONE : selected)
+#endif
+            fi;
+#ifdef MUTANT_SHARD_OF_FIRST_NAME_ABORTS
+            if
+            :: name != NO_NAME && HOME_REPLY == ABORTED -> reject_operations(0)
+            :: else
+            fi;
+#endif
+            if
+            :: HAS_ALL_RECEIPTS && !IS_USE(first) && !IS_USE(second) -> reject_operations(0)
+            :: else
+            fi
+        fi
+    };
+    if
+    :: IS_CLAIM(selected) ->
+        atomic {
+            request(OWN_HOME(selected), written);
+            if
+            :: reply == ABORTED -> reject_operations((name != NO_NAME))
+            :: IS_EXECUTED(reply) -> report_commit(reply)
+            :: else
+            fi
+        }
+    :: IS_EXECUTED(selected) -> report_commit(selected)
+    :: else
+    fi
 }
 
-proctype lead_shard() {
-    byte term;
-    do
-    :: d_step { !IS_JOINED && !is_lease_stored -> is_lease_appended = 1 }
-    :: d_step { prove_log() }
-    :: d_step {
-        term < 2 -> /* A takeover discards the records that are not in effect. */
-        term++;
-        if
-        :: CAN_GRANT_EARLY && !is_lease_inherited ->
-            can_old_leader_grant = 1;
-            old_leader_receipt = (appended_claim != NONE -> appended_claim : receipt[0]);
-            old_leader_generation = generation
-        :: else
-        fi;
-        appended_claim = NONE;
-        is_lease_appended = 0;
-        is_lease_inherited = is_lease_stored
-    }
-    :: d_step {
-        term < 2 -> /* A release follows all claims of its term in the log. */
-        term++;
-        prove_log();
-        is_lease_stored = is_lease_inherited
-    }
-    :: atomic {
-        /* S45: a new generation starts above every id that has a receipt. */
-        generation == 0 && appended_claim + receipt[0] + receipt[1] + receipt[2] == NONE ->
-        generation = 1;
-        is_lease_appended = 0;
-        is_lease_stored = 0;
-        is_lease_inherited = 0;
-        if :: is_join = 1 :: skip fi
-    }
-    od
+#define HAS_NO_RECEIPT (receipt[0] + receipt[1] + receipt[2] == NONE)
+
+proctype reshard() {
+    d_step { HAS_NO_RECEIPT -> generation = 1 } /* S45 */
+}
+
+/* A takeover discards the records that are not in effect. */
+proctype take_over() {
+    d_step { unproven_claim_shard != 255 -> receipt[unproven_claim_shard] = NONE }
 }
 
 init {
-    byte shard;
+    byte choice;
     atomic {
-        select(shard : 0 .. 1);
-        home[1] = shard;
-        select(shard : 0 .. 2);
-        home[2] = shard;
-        run lead_shard();
+        if :: is_join = 1 :: skip fi;
+        if :: has_own_home[1] = 1 :: skip fi;
+        if :: has_own_home[2] = 1 :: skip fi;
+        select(choice : 0 .. 2);
+        first_name[2] = choice;
+        if
+        :: is_join && !has_own_home[1] -> select(choice : 1 .. 2); receipt[choice] = CLAIMED(1)
+        :: skip
+        fi;
+        run reshard();
+        run take_over();
+        run submit(1);
         run submit(1);
         run submit(2);
-#ifdef SCENARIO_ABORT
-        run abort_operation();
-#else
-        run submit(1);
-#endif
-        run wait_for_operation()
+        select(choice : 0 .. NO_NAME);
+        if
+        :: run look_up(choice, NONE)
+        :: run look_up(choice, ABORTED)
+        fi
     }
 }

@@ -77,6 +77,19 @@ bool HasIntent(CatalogOracle& catalog, const std::string& namespace_name) {
   });
 }
 
+std::string GetPlannedFirstName(const PlannedOperation& operation) {
+  return GetFirstName(
+      ConvertMutations(operation.mutations, std::vector<Upload>(operation.mutations.size())));
+}
+
+// The timeouts are random, so about half of the waits and aborts of an operation state the name.
+std::optional<std::string> SelectFirstName(const PlannedOperation& operation,
+                                           std::chrono::milliseconds timeout) {
+  return (timeout.count() + operation.id.bytes[9]) % 2 == 0
+             ? std::optional(GetPlannedFirstName(operation))
+             : std::nullopt;
+}
+
 }  // namespace
 
 PlannedOperation& CheckedWriter::CreateOperation(std::vector<PlannedMutation> mutations) {
@@ -101,7 +114,10 @@ PlannedOperation& CheckedWriter::CreateOperation(std::vector<PlannedMutation> mu
 // Like the gateway, it assumes that the timestamps of the tries do not fall.
 OperationRequest CheckedWriter::CreateRequest(PlannedOperation& operation,
                                               std::chrono::milliseconds timeout) {
-  OperationRequest request{operation.home_namespace, operation.id, timeout};
+  OperationRequest request{.home_namespace = operation.home_namespace,
+                           .operation_id = operation.id,
+                           .timeout = timeout,
+                           .first_name = SelectFirstName(operation, timeout)};
   if (operation.last_try_time_ms && context_.random.DrawBool(0.8)) {
     node_.runtime().Count<"sim.tries_with_new_timestamps">();
     operation.last_try_time_ms =
@@ -137,7 +153,10 @@ Task<Outcome> CheckedWriter::Submit(PlannedOperation& operation, std::vector<Upl
 
 Task<Outcome> CheckedWriter::Wait(PlannedOperation& operation, std::chrono::milliseconds timeout) {
   return RunTry(operation, TryKind::kWait,
-                node_.core().WaitForOperation({operation.home_namespace, operation.id, timeout}));
+                node_.core().WaitForOperation({.home_namespace = operation.home_namespace,
+                                               .operation_id = operation.id,
+                                               .timeout = timeout,
+                                               .first_name = SelectFirstName(operation, timeout)}));
 }
 
 Task<Outcome> CheckedWriter::Abort(PlannedOperation& operation, std::chrono::milliseconds timeout) {
@@ -147,8 +166,11 @@ Task<Outcome> CheckedWriter::Abort(PlannedOperation& operation, std::chrono::mil
 
 Task<> CheckedWriter::ReuseOperationId(const PlannedOperation& operation,
                                        std::chrono::milliseconds timeout) {
-  const Result<Outcome> outcome = co_await node_.core().Commit(
-      {{Remove{operation.home_namespace, "other name"}}, operation.id, timeout});
+  // The prefix is its first name, so it reaches the same shard (S220).
+  const Drop drop{.namespace_name = operation.home_namespace,
+                  .prefix = GetPlannedFirstName(operation),
+                  .if_owner_prefix = "no owner"};
+  const Result<Outcome> outcome = co_await node_.core().Commit({{drop}, operation.id, timeout});
   if (outcome.code() == StatusCode::kOperationIdReused) {
     node_.runtime().Count<"sim.reused_operation_ids">();
     co_return;

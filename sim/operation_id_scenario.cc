@@ -7,7 +7,6 @@
 #include "node/node_components.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
-#include "sim/cluster/forgotten_claim.h"
 #include "sim/random_source.h"
 #include "sim/reporter.h"
 
@@ -18,21 +17,25 @@ constexpr size_t kIdNodeCount = 3;
 constexpr int kFaultRoundCount = 8;
 constexpr size_t kRecentUseCount = 12;
 
-// An operation that binds its own part name in each of its namespaces.
+// An operation that binds one part name in each of its namespaces. That is its first name, which
+// only other uses of its id may share.
 struct Use {
   OperationId id;
   std::string part_name;
   std::set<std::string> namespace_names;
+  std::string principal;  // Identifies the use in outcomes and parts.
   bool is_reported_committed = false;
   bool is_reported_rejected = false;  // Refused, or an error.
   bool is_reported_aborted = false;
+  bool is_reported_reused = false;
+  bool is_bound = false;  // By the final state.
 };
 
-// The final outcome of a wait or an abort.
+// The final answer to a wait or an abort.
 struct Lookup {
-  OperationId id;
-  std::string namespace_name;
-  Outcome outcome;
+  OperationRequest request;
+  bool is_abort = false;
+  Result<Outcome> outcome;
 };
 
 class OperationIdScenario {
@@ -60,11 +63,12 @@ class OperationIdScenario {
       DisturbNode(random_.DrawElement(nodes_));
     }
     RunCalls(3s);
-    ForgetClaim();
     cluster_.scheduler().RunFor(20s);
     ReuseCommittedIds();
     cluster_.scheduler().RunFor(30s);
-    CheckAnswers(ListCommittedUses());
+    FindBoundUses();
+    CheckUses();
+    CheckLookups();
     return {.violations = reporter_.violations(), .counters = cluster_.GetCounters()};
   }
 
@@ -96,36 +100,34 @@ class OperationIdScenario {
     }
     Use& recent =
         uses_[uses_.size() - random_.DrawInteger(1, std::min(uses_.size(), kRecentUseCount))];
-    if (random_.DrawBool(0.15)) {
-      return node.tasks().Spawn(LookUp(node, recent.id, random_.DrawBool(0.8) ? "t" : "a"));
+    if (random_.DrawBool(0.25)) {
+      return node.tasks().Spawn(LookUp(node, recent, random_.DrawBool(0.8) ? "t" : "a"));
     }
-    node.tasks().Spawn(Submit(node, random_.DrawBool(0.6) ? AddUse(recent.id) : recent));
-  }
-
-  void ForgetClaim() {
-    SimNode& node = *nodes_.front();
-    const OperationId id = node.core().CreateOperationId();
-    if (const std::optional<pb::ShardMap> map = StoreClaimLease(nodes_, "t", id)) {
-      node.Run(SubmitWithoutClaim(node, *map, AddUse(id)));
-    }
-    if (random_.DrawBool(0.5)) {
-      ReleaseShards(*random_.DrawElement(nodes_));
-    }
+    node.tasks().Spawn(Submit(node, random_.DrawBool(0.6) ? AddReuse(recent) : recent));
   }
 
   void ReuseCommittedIds() {
     SimNode& node = *nodes_.front();
     for (size_t index = uses_.size(); index-- > 0;) {
       if (uses_[index].is_reported_committed) {
-        node.tasks().Spawn(Submit(node, AddUse(uses_[index].id)));
+        node.tasks().Spawn(Submit(node, AddReuse(uses_[index])));
       }
     }
   }
 
   Use& AddUse(OperationId id) {
-    return uses_.emplace_back(
-        id, fmt::format("part{}", uses_.size()),
-        random_.DrawOneOf<std::set<std::string>>({{"t"}, {"t"}, {"t"}, {"t"}, {"a"}, {"a", "t"}}));
+    return uses_.emplace_back(id, fmt::format("part{}", uses_.size()),
+                              random_.DrawOneOf<std::set<std::string>>(
+                                  {{"t"}, {"t"}, {"t"}, {"t"}, {"a"}, {"a", "t"}, {"b", "t"}}),
+                              fmt::format("use{}", uses_.size()));
+  }
+
+  Use& AddReuse(const Use& original) {
+    Use& use = AddUse(original.id);
+    if (random_.DrawBool(0.3)) {
+      use.part_name = original.part_name;
+    }
+    return use;
   }
 
   // The node still answers its peers for a while, but none of its records takes effect.
@@ -162,10 +164,7 @@ class OperationIdScenario {
     for (const size_t count = random_.DrawOneOf({1, 1, 8}); uses.size() < count;) {
       if (SimNode& node = *random_.DrawElement(nodes_); &node != &victim) {
         Use& use = *uses.emplace_back(&AddUse(node.core().CreateOperationId()));
-        const std::optional<pb::ShardMap> map =
-            has_claim_leases_ ? StoreClaimLease(nodes_, "t", use.id) : std::nullopt;
-        submissions.emplace_back(&node,
-                                 map ? SubmitWithoutClaim(node, *map, use) : Submit(node, use));
+        submissions.emplace_back(&node, Submit(node, use));
       }
     }
     DelayPayloads();
@@ -183,7 +182,7 @@ class OperationIdScenario {
     for (const bool is_reuse : {true, false}) {
       for (Use* use : uses) {
         SimNode& node = *random_.DrawElement(nodes_);
-        node.tasks().Spawn(Submit(node, is_reuse ? AddUse(use->id) : *use));
+        node.tasks().Spawn(Submit(node, is_reuse ? AddReuse(*use) : *use));
       }
       cluster_.scheduler().RunFor(random_.DrawDuration(300ms, 1s));
     }
@@ -204,17 +203,14 @@ class OperationIdScenario {
     std::ignore = co_await session->Release(shard, node.runtime().GetTime() + 10s, "");
   }
 
-  static Task<> SubmitWithoutClaim(SimNode& node, pb::ShardMap map, Use& use) {
-    use.namespace_names = {"t"};
-    const Put put{"t", use.part_name, *co_await node.StageFiles({{"data", kContent}})};
-    use.is_reported_committed |= co_await CommitWithoutClaim(node, std::move(map), put, use.id);
-  }
-
   Task<> Submit(SimNode& node, Use& use) {
     const Upload upload = *co_await node.StageFiles({{"data", kContent}});
-    Transaction transaction{.operation_id = use.id, .timeout = 10s};
+    Transaction transaction{.operation_id = use.id, .timeout = 10s, .principal = use.principal};
     for (const std::string& name : use.namespace_names) {
-      transaction.mutations.emplace_back(Put{name, use.part_name, upload});
+      transaction.mutations.emplace_back(Put{.namespace_name = name,
+                                             .name = use.part_name,
+                                             .upload = upload,
+                                             .attributes = {{"use", use.principal}}});
     }
     const Result<Outcome> outcome = co_await node.core().Commit(std::move(transaction));
     reporter_.Trace("{} {} {}: {}", node.address(), use.id.ToString(), use.part_name,
@@ -222,71 +218,117 @@ class OperationIdScenario {
     use.is_reported_committed |= outcome.ok() && outcome->kind == OutcomeKind::kCommitted;
     use.is_reported_rejected |= !outcome.ok() || outcome->kind == OutcomeKind::kRefused;
     use.is_reported_aborted |= outcome.ok() && outcome->reason == Reason::kAborted;
+    // Only the uses of one id share a name.
+    reporter_.Check(!outcome.ok() || outcome->reason != Reason::kAlreadyExists,
+                    "S220: two operations with id {} and first name {} were executed",
+                    use.id.ToString(), use.part_name);
+    use.is_reported_reused |= outcome.code() == StatusCode::kOperationIdReused;
   }
 
-  Task<> LookUp(SimNode& node, OperationId id, std::string namespace_name) {
-    const OperationRequest request{namespace_name, id, 3s};
+  Task<> LookUp(SimNode& node, const Use& use, std::string namespace_name) {
+    const OperationRequest request{
+        .home_namespace = namespace_name,
+        .operation_id = use.id,
+        .timeout = 3s,
+        .first_name = random_.DrawBool(0.6) ? std::optional(use.part_name) : std::nullopt};
     const bool is_abort = random_.DrawBool(0.5);
     if (is_abort) {
-      aborted_ids_.insert(id);
+      aborted_ids_.insert(use.id);
     }
-    const Result<Outcome> outcome = co_await (is_abort ? node.core().AbortOperation(request)
-                                                       : node.core().WaitForOperation(request));
-    if (outcome.ok() && outcome->kind != OutcomeKind::kUnresolved) {
-      reporter_.Trace("{} {} in {}: {}", node.address(), id.ToString(), namespace_name,
-                      GetOutcomeName(outcome->kind));
-      lookups_.emplace_back(id, std::move(namespace_name), *outcome);
+    Result<Outcome> outcome = co_await (is_abort ? node.core().AbortOperation(request)
+                                                 : node.core().WaitForOperation(request));
+    if (outcome.ok() ? outcome->kind != OutcomeKind::kUnresolved
+                     : outcome.code() == StatusCode::kOperationIdReused) {
+      reporter_.Trace("{} {} {} in {}: {}", node.address(), use.id.ToString(),
+                      request.first_name.value_or("-"), namespace_name,
+                      outcome.ok() ? GetOutcomeName(outcome->kind) : outcome.status().message());
+      lookups_.emplace_back(request, is_abort, std::move(outcome));
     }
   }
 
-  // By id and namespace. Checks that each has one use.
-  using UseMap = std::map<std::pair<OperationId, std::string>, std::string>;
-  UseMap ListCommittedUses() {
-    UseMap part_names;
+  // Checks that each use is bound in all its namespaces or in none.
+  void FindBoundUses() {
+    std::map<std::string, size_t> part_counts;  // By principal.
     SimNode& node = *nodes_.front();
-    for (const char* namespace_name : {"a", "t"}) {
+    for (const char* namespace_name : {"a", "b", "t"}) {
       const Result<PartPage> page = node.Run(
-          node.core().ListParts(namespace_name, {.limit = 10'000}, node.runtime().GetTime() + 60s));
+          node.core().ListParts(namespace_name, {.limit = 10'000, .include_attributes = true},
+                                node.runtime().GetTime() + 60s));
       reporter_.Check(page.ok(), "the final listing failed: {}", page.status().message());
       for (const PartInfo& part : page.ok() ? page->parts : std::vector<PartInfo>()) {
-        const auto [entry, is_new] =
-            part_names.try_emplace({part.operation_id, namespace_name}, part.name);
-        reporter_.Check(is_new, "S48: operation id {} has committed both {} and {} in {}",
-                        part.operation_id.ToString(), entry->second, part.name, namespace_name);
+        ++part_counts[part.attributes.value_or(Attributes()).at("use")];
       }
     }
-    return part_names;
+    for (Use& use : uses_) {
+      use.is_bound = part_counts[use.principal] > 0;
+      reporter_.Check(!use.is_bound || part_counts[use.principal] == use.namespace_names.size(),
+                      "promise 2: {} is bound in only some of its namespaces", use.principal);
+    }
   }
 
-  void CheckAnswers(const UseMap& part_names) {
+  void CheckUses() {
+    std::map<OperationId, size_t> use_counts;
+    std::map<std::pair<OperationId, std::string>, size_t> commit_counts;  // By id and home.
+    for (const Use& use : uses_) {
+      ++use_counts[use.id];
+    }
     for (const Use& use : uses_) {
       const std::string& home = *use.namespace_names.begin();
-      const auto entry = part_names.find({use.id, home});
-      const bool is_committed = entry != part_names.end() && entry->second == use.part_name;
-      reporter_.Check(is_committed ? !use.is_reported_rejected : !use.is_reported_committed,
-                      "promise 3: {} is {}, against an answer to operation {}", use.part_name,
-                      is_committed ? "bound" : "absent", use.id.ToString());
+      reporter_.Check(use.is_bound ? !use.is_reported_rejected : !use.is_reported_committed,
+                      "promise 3: {} is {}, against an answer to operation {}", use.principal,
+                      use.is_bound ? "bound" : "absent", use.id.ToString());
       reporter_.Check(!use.is_reported_aborted || aborted_ids_.contains(use.id),
                       "S140: operation {} was reported as aborted without an abort",
                       use.id.ToString());
-      reporter_.Check(!is_committed || use.id.PermitsHome(home),
+      reporter_.Check(!use.is_reported_reused || use_counts[use.id] > 1,
+                      "S220: the only use of operation id {} was reported as a reuse",
+                      use.id.ToString());
+      reporter_.Check(!use.is_bound || use.id.PermitsHome(home),
                       "S111: the aligned id {} has committed in another home", use.id.ToString());
+      if (use.is_bound && ++commit_counts[{use.id, home}] > 1) {
+        nodes_.front()->runtime().Count<"sim.ids_with_two_commits">();
+      }
     }
-    for (const auto& [id, namespace_name, outcome] : lookups_) {
-      const bool is_refused = outcome.kind == OutcomeKind::kRefused;
-      reporter_.Check(!is_refused || !part_names.contains({id, namespace_name}),
-                      "promise 3: operation {} has committed in {}, where it was reported refused",
-                      id.ToString(), namespace_name);
-      const std::string& home = outcome.home_namespace;
-      reporter_.Check(id.IsAligned() ? id.PermitsHome(home) : home.empty() == is_refused,
-                      "S111: operation {} was reported {} with home \"{}\"", id.ToString(),
-                      GetOutcomeName(outcome.kind), home);
+  }
+
+  // Returns true if a use that `request` may ask about is bound. Of these, `principal` selects one.
+  bool HasBoundUse(const OperationRequest& request,
+                   const std::optional<std::string>& principal = {}) const {
+    return std::ranges::any_of(uses_, [&](const Use& use) {
+      return use.is_bound && use.id == request.operation_id &&
+             use.part_name == request.first_name.value_or(use.part_name) &&
+             (principal ? use.principal == principal
+                        : use.namespace_names.contains(request.home_namespace));
+    });
+  }
+
+  void CheckLookups() {
+    for (const auto& [request, is_abort, outcome] : lookups_) {
+      const OperationId& id = request.operation_id;
+      const bool is_committed = outcome.ok() && outcome->kind == OutcomeKind::kCommitted;
+      if (is_committed) {
+        reporter_.Check(
+            HasBoundUse(request, outcome->principal),
+            "S220: a lookup of operation {} with first name {} has reported the commit of {}",
+            id.ToString(), request.first_name.value_or("-"), outcome->principal);
+      } else if (request.first_name || (is_abort && outcome.ok())) {
+        // Without a first name, a wait may follow the claim of one use while another commits.
+        reporter_.Check(
+            !HasBoundUse(request),
+            "promise 3: operation {} has committed in {}, where it was reported rejected",
+            id.ToString(), request.home_namespace);
+      }
+      if (outcome.ok()) {
+        const std::string& home = outcome->home_namespace;
+        reporter_.Check(id.IsAligned() ? id.PermitsHome(home) : home.empty() != is_committed,
+                        "S111: operation {} was reported {} with home \"{}\"", id.ToString(),
+                        GetOutcomeName(outcome->kind), home);
+      }
     }
   }
 
   RandomSource random_;
   const uint64_t id_lag_ms_ = random_.DrawOneOf({0, 20'000});
-  const bool has_claim_leases_ = random_.DrawBool(0.5);  // As release 0.5 has left them.
   std::deque<Use> uses_;
   std::vector<Lookup> lookups_;
   std::set<OperationId> aborted_ids_;

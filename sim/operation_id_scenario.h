@@ -1,5 +1,5 @@
 // A scenario in which callers reuse, retry and abort ids in split namespaces, while leaders lose
-// their unproven records (S48, S109-S111).
+// their unproven records (S48, S109, S111, S220).
 #pragma once
 
 #include <cstdint>

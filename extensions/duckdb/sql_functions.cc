@@ -72,7 +72,8 @@ vector<Value> FindOutcome(PoolCatalog& catalog, const vector<string>& arguments)
   const deed::OperationRequest request{
       .home_namespace = arguments[1],
       .operation_id = GetValueOrThrow(deed::OperationId::Parse(arguments[2])),
-      .timeout = catalog.pool().timeout()};
+      .timeout = catalog.pool().timeout(),
+      .first_name = arguments.size() > 3 ? std::optional(arguments[3]) : std::nullopt};
   const deed::Outcome outcome = GetValueOrThrow((catalog.pool().node().*kMethod)(request));
   return {Value(std::string(deed::GetOutcomeName(outcome.kind))),
           outcome.reason == deed::Reason::kNone
@@ -100,12 +101,18 @@ vector<Value> GetDatabaseStatus(PoolCatalog& catalog, const vector<string>& /*ar
           Value::MAP(LogicalType::VARCHAR, LogicalType::UBIGINT, counter_names, counts)};
 }
 
-void RegisterRowFunction(ExtensionLoader& loader, const std::string& name, size_t argument_count,
+// Registers one overload for each of `argument_counts`.
+void RegisterRowFunction(ExtensionLoader& loader, const std::string& name,
+                         const std::vector<size_t>& argument_counts,
                          const child_list_t<LogicalType>& columns, RowFunction::Body compute_row) {
-  TableFunction function(name, vector<LogicalType>(argument_count, LogicalType::VARCHAR),
-                         ExecuteRowCall, BindRowCall, StartRowCall);
-  function.function_info = make_shared_ptr<RowFunction>(columns, compute_row);
-  loader.RegisterFunction(function);
+  TableFunctionSet overloads(name);
+  for (const size_t argument_count : argument_counts) {
+    TableFunction function(name, vector<LogicalType>(argument_count, LogicalType::VARCHAR),
+                           ExecuteRowCall, BindRowCall, StartRowCall);
+    function.function_info = make_shared_ptr<RowFunction>(columns, compute_row);
+    overloads.AddFunction(std::move(function));
+  }
+  loader.RegisterFunction(std::move(overloads));
 }
 
 }  // namespace
@@ -114,13 +121,15 @@ void RegisterSqlFunctions(ExtensionLoader& loader) {
   const LogicalType text = LogicalType::VARCHAR;
   const LogicalType count = LogicalType::UBIGINT;
   const child_list_t<LogicalType> outcome = {{"outcome", text}, {"reason", text}};
-  RegisterRowFunction(loader, "deed_wait", 3, outcome, FindOutcome<&deed::Node::WaitForOperation>);
-  RegisterRowFunction(loader, "deed_abort", 3, outcome, FindOutcome<&deed::Node::AbortOperation>);
+  RegisterRowFunction(loader, "deed_wait", {3, 4}, outcome,
+                      FindOutcome<&deed::Node::WaitForOperation>);
+  RegisterRowFunction(loader, "deed_abort", {3, 4}, outcome,
+                      FindOutcome<&deed::Node::AbortOperation>);
   const child_list_t<LogicalType> status = {
       {"server_id", text},    {"node_error", text},
       {"merge_count", count}, {"merge_error_count", count},
       {"merge_error", text},  {"counters", LogicalType::MAP(text, count)}};
-  RegisterRowFunction(loader, "deed_status", 1, status, GetDatabaseStatus);
+  RegisterRowFunction(loader, "deed_status", {1}, status, GetDatabaseStatus);
 }
 
 }  // namespace duckdb::deedstore

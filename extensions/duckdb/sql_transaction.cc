@@ -31,9 +31,9 @@ void CheckOutcome(const deed::Outcome& outcome, const std::string& database_name
   if (outcome.kind == deed::OutcomeKind::kUnresolved) {
     throw TransactionException(
         "deed_unresolved: the transaction may have committed, or may still commit (%s). Do not "
-        "repeat it until deed_wait(%s, %s, '%s') or deed_abort returns 'refused'.",
+        "repeat it until deed_wait(%s, %s, '%s', %s) or deed_abort returns 'refused'.",
         outcome.message, SQLString(database_name), SQLString(outcome.home_namespace),
-        outcome.operation_id.ToString());
+        outcome.operation_id.ToString(), SQLString(outcome.first_name.value_or("")));
   }
 }
 

@@ -109,6 +109,7 @@ struct DeedOutcome {
   const struct DeedBoundName* parts;
   size_t part_count;
   const char* principal;
+  const char* first_name;  // For a wait or an abort after kDeedUnresolved. Null if it is unknown.
 };
 
 struct DeedPartInfo {
@@ -199,6 +200,13 @@ struct DeedError* deed_wait_for_operation(struct DeedNode* node, const char* hom
 struct DeedError* deed_abort_operation(struct DeedNode* node, const char* home_namespace,
                                        const char* operation_id, uint64_t timeout_ms,
                                        struct DeedOutcome** outcome);
+// The same with deed::OperationRequest::first_name, which may be null.
+struct DeedError* deed_wait_for_named_operation(struct DeedNode* node, const char* home_namespace,
+                                                const char* operation_id, const char* first_name,
+                                                uint64_t timeout_ms, struct DeedOutcome** outcome);
+struct DeedError* deed_abort_named_operation(struct DeedNode* node, const char* home_namespace,
+                                             const char* operation_id, const char* first_name,
+                                             uint64_t timeout_ms, struct DeedOutcome** outcome);
 
 struct DeedError* deed_resolve(struct DeedNode* node, const char* namespace_name, const char* name,
                                const char* version, uint64_t timeout_ms, struct DeedPart** part);

@@ -45,6 +45,9 @@ struct OperationRequest {
   // See Transaction::min_try_time_ms. An abort of a derived id needs it, unless `operation_id`
   // carries it or is that of the first try. A wait ignores it.
   std::optional<uint64_t> min_try_time_ms = {};
+  // From GetFirstName or Outcome::first_name. Without it, the answer for an id that was reused may
+  // be the outcome of the other operation. With it, that is a kOperationIdReused error.
+  std::optional<std::string> first_name = {};
 };
 
 // A rate to which a node limits itself because the store answers SlowDown.
@@ -129,7 +132,6 @@ class Node {
 
   // Returns a plain id. Prefer the aligned ids of the overloads; see OperationId::AlignWith.
   virtual OperationId CreateOperationId() = 0;
-  // These apply the delimiter of the home's shard keys.
   OperationId CreateOperationId(std::string_view home_namespace, std::string_view first_name);
   OperationId CreateOperationId(const std::vector<Mutation>& mutations);
 
@@ -254,10 +256,6 @@ class Node {
   virtual void GetCollectorStatusAsync(std::chrono::milliseconds timeout,
                                        Callback<CollectorStatus> callback) = 0;
   Result<CollectorStatus> GetCollectorStatus(std::chrono::milliseconds timeout = kDefaultTimeout);
-
- private:
-  // Returns nothing unless the node knows that the namespace has been split.
-  virtual std::string FindShardKeyDelimiter(std::string_view namespace_name) = 0;
 };
 
 // Checks that the store enforces create-if-absent and overwrite-if-version-matches, also when

@@ -26,10 +26,10 @@ struct OperationId {
                             std::optional<uint64_t> min_try_time_ms = std::nullopt);
 
   // Returns an aligned id with the timestamp and 42 random bits of this plain one. It is valid only
-  // for an operation whose home is `home_namespace`. `shard_key` is that of the first name that the
-  // operation has there. Another value costs one more store write in a split namespace.
+  // for an operation whose home is `home_namespace`. A hash of `first_name` fills the other bits,
+  // so that equal ids are rarer. No node checks that name.
   [[nodiscard]] OperationId AlignWith(std::string_view home_namespace,
-                                      std::string_view shard_key) const;
+                                      std::string_view first_name) const;
   bool IsAligned() const;
   // Returns false if the id is aligned with another home. It compares hashes of 16 bits.
   bool PermitsHome(std::string_view namespace_name) const;

@@ -188,9 +188,12 @@ struct Transaction {
 // Returns the namespace that keeps the operation's receipt: the least one that it mutates.
 std::string GetHomeNamespace(const std::vector<Mutation>& mutations);
 
-// OperationId::AlignWith for the home of `mutations`, and the shard key of their first name there.
-OperationId AlignOperationId(const OperationId& plain_id, const std::vector<Mutation>& mutations,
-                             std::string_view shard_key_delimiter = {});
+// Returns the first name that `mutations` bind, remove or require in their home. Of a rename within
+// the home, that is the target, and of a drop, the prefix. It is empty for a whole namespace.
+std::string GetFirstName(const std::vector<Mutation>& mutations);
+
+// OperationId::AlignWith for the home and the first name of `mutations`.
+OperationId AlignOperationId(const OperationId& plain_id, const std::vector<Mutation>& mutations);
 
 enum class OutcomeKind {
   kCommitted,   // Durable, and proven to be this operation's.
@@ -250,8 +253,8 @@ struct [[nodiscard]] Outcome {
   uint64_t horizon_ms = 0;
   // For a refusal that one mutation caused: its index in the transaction.
   std::optional<size_t> mutation_index = {};
-  // That of the home, if the node knows it to be split. Later ids should be aligned with it.
-  std::string shard_key_delimiter = {};
+  // For kUnresolved: the OperationRequest::first_name with which to wait or abort, if it is known.
+  std::optional<std::string> first_name = {};
   // For kCommitted. Opaque. A read of the home namespace with this `min_revision` sees the commit.
   std::string revision = {};
   // Transaction::principal of the try that decided the outcome. It is empty without `evidence`,

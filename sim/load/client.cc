@@ -43,7 +43,6 @@ Client::Client(const Parameters& parameters, Fleet& fleet, Measurements& measure
       request_timeout_(parameters.request_timeout_s * 1s),
       spreads_failover_(parameters.spreads_failover),
       aligned_id_fraction_(parameters.workload.aligned_id_fraction),
-      shard_key_delimiter_(bench::GetPartitionDelimiter(parameters.workload)),
       random_(bench::CombineSeeds(parameters.seed, 3)),
       is_node_down_(fleet.size()) {}
 
@@ -94,7 +93,7 @@ Task<Outcome> Client::Commit(Operation operation) {
   const TimePoint start_time = runtime_.GetTime();
   OperationId id = OperationId::Create(runtime_.GetWallTimeMs(), runtime_.GenerateBytes<16>());
   if (random_.DrawBoolIfEnabled(aligned_id_fraction_)) {
-    id = AlignOperationId(id, operation.mutations, shard_key_delimiter_);
+    id = AlignOperationId(id, operation.mutations);
   }
   const Transaction transaction{
       .mutations = std::move(operation.mutations), .operation_id = id, .timeout = request_timeout_};

@@ -62,7 +62,6 @@ class Client {
   const std::chrono::milliseconds request_timeout_;
   const bool spreads_failover_;
   const double aligned_id_fraction_;
-  const std::string_view shard_key_delimiter_;
   bench::Random random_;
   double& retry_count_ = measurements_.values["retries"];
   double& unresolved_count_ = measurements_.values["unresolved"];

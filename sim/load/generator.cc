@@ -221,10 +221,6 @@ Task<std::string> Generator::PublishPart(GeneratedPart part, bool is_race) {
       part.target.table == bench::kSharedTable &&
       measurements_.affected_shards.contains(
           GetShardOfName(map, GetCurrentGeneration(map), part.id.name));
-  measurements_.samples.back().is_affected_id_shard =
-      part.target.table == bench::kSharedTable && outcome.kind != OutcomeKind::kUnresolved &&
-      measurements_.affected_shards.contains(
-          GetShardOfId(map, ViewBytes(outcome.operation_id.bytes)));
   if (outcome.kind != OutcomeKind::kCommitted) {
     co_return "";
   }

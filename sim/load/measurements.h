@@ -37,8 +37,7 @@ struct Sample {
   uint32_t caller = 0;
   CallKind kind{};
   bool is_shared_table = false;
-  bool is_affected_shard = false;     // That of the part's name.
-  bool is_affected_id_shard = false;  // That of the claim of the operation id (S48).
+  bool is_affected_shard = false;  // That of the part's name.
 };
 
 // The first success in a table, of the calls that started at or after `start_s`.

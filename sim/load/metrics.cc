@@ -120,9 +120,6 @@ class MetricBuilder {
     metrics_["other_shard_p99_ratio"] =
         GetPublishP99({0, kWindowS}, Callers::kHealthyInOtherShards) /
         GetPublishP99({baseline_.start_s, -1});
-    metrics_["independent_shard_p99_ratio"] =
-        GetPublishP99({0, kWindowS}, Callers::kHealthyInIndependentShards) /
-        GetPublishP99({baseline_.start_s, -1});
     metrics_["settled_publish_p99_ms"] = GetPublishP99(settled_);
     metrics_["final_p99_ms"] = GetPublishP99(final_);
     metrics_["final_affected_p99_ms"] = GetPublishP99(final_, Callers::kAffected);
@@ -297,8 +294,6 @@ Percentiles GetPercentiles(const Measurements& measurements, CallKind kind, Call
         (sample.is_shared_table || callers != Callers::kHealthyInSharedTable) &&
         (!sample.is_shared_table || callers != Callers::kHealthyInOtherTables) &&
         (!sample.is_affected_shard || callers != Callers::kHealthyInOtherShards) &&
-        ((!sample.is_affected_shard && !sample.is_affected_id_shard) ||
-         callers != Callers::kHealthyInIndependentShards) &&
         measurements.affected_nodes.contains(sample.caller) == (callers == Callers::kAffected)) {
       latencies_ms.push_back(sample.latency_s * 1000);
     }

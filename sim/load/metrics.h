@@ -24,7 +24,6 @@ enum class Callers {
   kHealthyInSharedTable,
   kHealthyInOtherTables,
   kHealthyInOtherShards,
-  kHealthyInIndependentShards  // Neither the name nor the operation id selects an affected shard.
 };
 
 // Each is NaN if there is no sample.

@@ -104,7 +104,8 @@ Result<Json> DecodeOutcomeReply(const Result<HttpResponse>& response,
   Json outcome = EncodeResult(Outcome{.kind = OutcomeKind::kUnresolved,
                                       .operation_id = operation.operation_id,
                                       .home_namespace = operation.home_namespace,
-                                      .message = error.message()});
+                                      .message = error.message(),
+                                      .first_name = operation.first_name});
   outcome["reason"] = GetCodeName(error.code());
   return outcome;
 }

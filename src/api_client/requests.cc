@@ -66,8 +66,15 @@ HttpRequestHead CreateListRequest(const std::string& path, const ListOptions& op
   return head;
 }
 
-std::string FormatOperationPath(const OperationRequest& operation) {
-  return FormatPath(operation.home_namespace, "operations", operation.operation_id.ToString());
+HttpRequestHead CreateOperationRequest(std::string method, const OperationRequest& operation) {
+  HttpRequestHead head{
+      std::move(method),
+      FormatPath(operation.home_namespace, "operations", operation.operation_id.ToString()),
+      {}};
+  if (operation.first_name) {
+    AddParameter("first_name", *operation.first_name, head);
+  }
+  return head;
 }
 
 }  // namespace
@@ -101,11 +108,11 @@ HttpRequestHead CreateTransactionRequest(const OperationId& operation_id) {
 }
 
 HttpRequestHead CreateWaitRequest(const OperationRequest& operation) {
-  return {"GET", FormatOperationPath(operation), {}};
+  return CreateOperationRequest("GET", operation);
 }
 
 HttpRequestHead CreateAbortRequest(const OperationRequest& operation) {
-  return {"DELETE", FormatOperationPath(operation), {}};
+  return CreateOperationRequest("DELETE", operation);
 }
 
 HttpRequestHead CreateResolveRequest(const PartRequest& part) {

@@ -24,7 +24,7 @@ constexpr uint8_t kDerivedVersion = 8;
 // Code 0 states nothing. Any other states that no try is more than DecodeWindow older.
 constexpr uint64_t kMaxWindowCode = 0xfff;
 constexpr uint64_t kMantissaCount = 128;
-// An aligned id ends with a hash of its home and a hash of its shard key. Every bit pattern of
+// An aligned id ends with a hash of its home and a hash of its first name. Every bit pattern of
 // versions 7 and 8 may be the id of a stored receipt, so it has a version that RFC 9562 reserves.
 constexpr uint8_t kAlignedVersion = 10;
 constexpr size_t kHashBytes = 2;
@@ -113,9 +113,9 @@ OperationId OperationId::Derive(uint64_t timestamp_ms, std::string_view key,
 }
 
 OperationId OperationId::AlignWith(std::string_view home_namespace,
-                                   std::string_view shard_key) const {
+                                   std::string_view first_name) const {
   OperationId id = BuildId(GetTimestampMs(), kAlignedVersion, bytes);
-  std::ranges::copy(EncodeNameHash(home_namespace) + EncodeNameHash(shard_key),
+  std::ranges::copy(EncodeNameHash(home_namespace) + EncodeNameHash(first_name),
                     id.bytes.begin() + kHomeHashIndex);
   return id;
 }

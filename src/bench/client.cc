@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/logging.h"
-#include "base/name_hash.h"
 #include "base/names.h"
 #include "bench/workload.h"
 #include "history/enum_names.h"
@@ -122,12 +121,23 @@ std::string GetHome(const Operation& operation) {
   return std::ranges::min(namespaces);
 }
 
-// The first mutation of every generated operation is in its home namespace.
-OperationId AlignId(const OperationId& id, const Operation& operation, std::string_view delimiter) {
+// See deed::GetFirstName.
+std::string GetFirstName(const Operation& operation) {
   const std::string home = GetHome(operation);
-  const Mutation& first = operation.mutations.front();
-  const bool is_source_in_home = first.type != MutationType::kClone && first.namespace_name == home;
-  return id.AlignWith(home, GetShardKey(is_source_in_home ? first.name : first.to_name, delimiter));
+  for (const Mutation& mutation : operation.mutations) {
+    const bool is_copy =
+        mutation.type == MutationType::kClone || mutation.type == MutationType::kSnapshot;
+    const bool is_in_home = GetTableName(mutation) == home;
+    if ((is_copy || mutation.type == MutationType::kRename) &&
+        (mutation.to_namespace.empty() ? is_in_home : mutation.to_namespace == home)) {
+      return mutation.to_name;
+    }
+    if (is_in_home && !is_copy &&
+        !(IsOnProperties(mutation) && mutation.type == MutationType::kRequire)) {
+      return IsOnProperties(mutation) ? "" : mutation.name;
+    }
+  }
+  return "";
 }
 
 // Returns false unless `response` is one of the three outcomes of this operation.
@@ -182,7 +192,7 @@ Task<OperationResult> Client::Execute(Operation operation) {
   PendingOperation pending{.operation = std::move(operation),
                            .id = OperationId::Create(loop_.GetWallTimeMs(), id_bytes)};
   if (id_random_.DrawBoolIfEnabled(context_.aligned_id_fraction)) {
-    pending.id = AlignId(pending.id, pending.operation, context_.shard_key_delimiter);
+    pending.id = pending.id.AlignWith(GetHome(pending.operation), GetFirstName(pending.operation));
   }
   Backoff backoff(loop_, 20ms, 1s);
   TryKind kind = TryKind::kSubmit;
@@ -280,7 +290,8 @@ Task<> Client::RunTry(PendingOperation& pending, TryKind kind) {
     head.headers.emplace_back("Idempotency-Key", pending.id.ToString());
   } else {
     head.method = kind == TryKind::kWait ? "GET" : "DELETE";
-    head.target = GetNamespacePath(GetHome(operation)) + "/operations/" + pending.id.ToString();
+    head.target = GetNamespacePath(GetHome(operation)) + "/operations/" + pending.id.ToString() +
+                  "?first_name=" + PercentEncode(GetFirstName(operation));
   }
   call.interval.start_ns = GetHistoryTimeNs();
   const Result<HttpResponse> response =

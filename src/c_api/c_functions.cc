@@ -23,9 +23,12 @@ Result<Outcome> CommitMutations(Node& node, std::span<const DeedMutation> mutati
 
 Result<Outcome> RequestOutcome(Node& node, Result<Outcome> (Node::*method)(OperationRequest),
                                const char* home_namespace, const char* operation_id,
-                               uint64_t timeout_ms) {
+                               const char* first_name, uint64_t timeout_ms) {
   DEED_ASSIGN_OR_RETURN(const OperationId id, OperationId::Parse(ConvertString(operation_id)));
-  return (node.*method)({ConvertString(home_namespace), id, ConvertDuration(timeout_ms)});
+  return (node.*method)({.home_namespace = ConvertString(home_namespace),
+                         .operation_id = id,
+                         .timeout = ConvertDuration(timeout_ms),
+                         .first_name = ConvertOptionalString(first_name)});
 }
 
 // Calls `function` unless the writer has had an error, and returns its first error.
@@ -103,24 +106,38 @@ DeedError* deed_commit(DeedNode* node, const DeedMutation* mutations, size_t mut
       CommitMutations(*node->node, {mutations, mutation_count}, operation_id, timeout_ms), outcome);
 }
 
-DeedError* deed_wait_for_operation(DeedNode* node, const char* home_namespace,
-                                   const char* operation_id, uint64_t timeout_ms,
-                                   DeedOutcome** outcome) {
+DeedError* deed_wait_for_named_operation(DeedNode* node, const char* home_namespace,
+                                         const char* operation_id, const char* first_name,
+                                         uint64_t timeout_ms, DeedOutcome** outcome) {
   DEED_RETURN_IF_NULL(node);
   DEED_RETURN_IF_NULL(outcome);
   return ReturnResult(RequestOutcome(*node->node, &Node::WaitForOperation, home_namespace,
-                                     operation_id, timeout_ms),
+                                     operation_id, first_name, timeout_ms),
+                      outcome);
+}
+
+DeedError* deed_wait_for_operation(DeedNode* node, const char* home_namespace,
+                                   const char* operation_id, uint64_t timeout_ms,
+                                   DeedOutcome** outcome) {
+  return deed_wait_for_named_operation(node, home_namespace, operation_id, nullptr, timeout_ms,
+                                       outcome);
+}
+
+DeedError* deed_abort_named_operation(DeedNode* node, const char* home_namespace,
+                                      const char* operation_id, const char* first_name,
+                                      uint64_t timeout_ms, DeedOutcome** outcome) {
+  DEED_RETURN_IF_NULL(node);
+  DEED_RETURN_IF_NULL(outcome);
+  return ReturnResult(RequestOutcome(*node->node, &Node::AbortOperation, home_namespace,
+                                     operation_id, first_name, timeout_ms),
                       outcome);
 }
 
 DeedError* deed_abort_operation(DeedNode* node, const char* home_namespace,
                                 const char* operation_id, uint64_t timeout_ms,
                                 DeedOutcome** outcome) {
-  DEED_RETURN_IF_NULL(node);
-  DEED_RETURN_IF_NULL(outcome);
-  return ReturnResult(
-      RequestOutcome(*node->node, &Node::AbortOperation, home_namespace, operation_id, timeout_ms),
-      outcome);
+  return deed_abort_named_operation(node, home_namespace, operation_id, nullptr, timeout_ms,
+                                    outcome);
 }
 
 DeedError* deed_resolve(DeedNode* node, const char* namespace_name, const char* name,

@@ -78,7 +78,8 @@ DeedOutcome CreateOutput(const Outcome& outcome, OutputOwner& owner) {
               outcome.mutation_index ? static_cast<ptrdiff_t>(*outcome.mutation_index) : -1,
           .parts = CreateArray(outcome.parts, owner, convert),
           .part_count = outcome.parts.size(),
-          .principal = outcome.principal.c_str()};
+          .principal = outcome.principal.c_str(),
+          .first_name = outcome.first_name ? outcome.first_name->c_str() : nullptr};
 }
 
 DeedPart CreateOutput(const Part& part, OutputOwner& owner) {

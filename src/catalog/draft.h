@@ -55,6 +55,11 @@ class Draft {
   }
   // Binds `fields.name` to a part with these fields and the next version, which it returns.
   pb::Version Bind(PartFields fields);
+  // Returns true if `part`, which this draft has returned, is from Bind and not from the state.
+  bool HasBound(const PartPointer& part) const {
+    const auto entry = entries_.find(part->name());
+    return entry != entries_.end() && entry->second.is_edited && entry->second.original != part;
+  }
   void Remove(std::string_view name);
   // Unbinds all names with `prefix` without listing them (S37). It must be the only mutation.
   void DeferDrop(std::string prefix);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/name_hash.h"
 #include "base/names.h"
 #include "catalog/change_index.h"
 #include "catalog/draft.h"
@@ -19,6 +20,7 @@
 #include "catalog/resolved_size.h"
 #include "catalog/restore_history.h"
 #include "catalog/sequence_reservation.h"
+#include "catalog/shard_map.h"
 #include "catalog/used_names.h"
 #include "catalog/work_budget.h"
 #include "deed/limits.h"
@@ -85,8 +87,11 @@ class Planner {
     receipt_.set_mutation_digest(operation_.mutation_digest());
     receipt_.set_content_digest(operation_.content_digest());
     *receipt_.mutable_upload_digests() = operation_.upload_digests();
-    if (operation_.has_claim() && operation_.mutations().empty()) {
+    if (!operation_.mutations().empty()) {
+      receipt_.set_first_name_hash(HashName(FindFirstName(operation_, input_.home)));
+    } else if (operation_.has_claim()) {
       *receipt_.mutable_claim() = operation_.claim();
+      receipt_.set_first_name_hash(operation_.claimed_name_hash());
     }
     MaybeRefusal refusal = ApplyMutations();
     if (work_.IsExceeded()) {
@@ -506,10 +511,9 @@ class Planner {
 
   // S123. `part` is from the draft of the source. Its state does not cover this operation's parts.
   PartPointer PrepareForCopy(const pb::Mutation& mutation, PartPointer part) const {
-    const auto& erasure = drafts_.at(mutation.source_namespace()).table().erasure();
-    return erasure && part->operation_id() != operation_.operation_id()
-               ? AddErasedEpochs(*erasure, std::move(part))
-               : part;
+    const Draft& source = drafts_.at(mutation.source_namespace());
+    const auto& erasure = source.table().erasure();
+    return erasure && !source.HasBound(part) ? AddErasedEpochs(*erasure, std::move(part)) : part;
   }
 
   // `local_snapshot` is null if another leader has read `parts`.

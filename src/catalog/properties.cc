@@ -16,7 +16,7 @@ bool HasProperties(const pb::Properties& stored) {
   return stored.has_version() && !stored.is_deleted();
 }
 
-// All shards need the same version, and no two operations of a namespace have one id (S48). The two
+// All shards need the same version, and no two operations have one id and digest (S45). The two
 // namespaces of a transfer get different versions.
 pb::Version CreatePropertyVersion(const pb::Operation& operation, int mutation_index,
                                   std::string_view namespace_name) {

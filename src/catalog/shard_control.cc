@@ -118,9 +118,7 @@ bool ShardControl::OwnsScope(const pb::Scope& scope) const {
 
 bool ShardControl::IsHomeOf(const pb::Request& request) const {
   if (!request.execute().mutations().empty()) {
-    // S48: with an older map, the caller has not claimed the id in the right shard.
-    return GetHomeShard(map_, namespace_name_, request.execute()) == number_ &&
-           GetGenerationOfId(map_, request.execute().operation_id()) <= request.generation();
+    return GetHomeShard(map_, namespace_name_, request.execute()) == number_;
   }
   // The caller asks all shards of `request.generation()`, which therefore must be the right one.
   const uint32_t generation = GetGenerationOfId(

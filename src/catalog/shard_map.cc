@@ -11,27 +11,10 @@
 namespace deed {
 namespace {
 
-// Returns the first name that `operation` binds or requires in `namespace_name`.
-std::string_view FindFirstName(const pb::Operation& operation, std::string_view namespace_name) {
-  for (const pb::Mutation& mutation : operation.mutations()) {
-    if (mutation.target_namespace() == namespace_name) {
-      return mutation.target_name();
-    }
-    if (mutation.source_namespace() == namespace_name && !IsCopy(mutation) &&
-        mutation.type() != pb::Mutation::REQUIRE_PROPERTIES) {
-      return mutation.source_name();
-    }
-  }
-  return {};
-}
-
 const pb::ShardMap::Generation& GetGeneration(const pb::ShardMap& map, uint32_t generation) {
   return generation == 0 ? pb::ShardMap::Generation::default_instance()
                          : map.generations(static_cast<int>(generation) - 1);
 }
-
-// An id has a hash in its last bytes, which are random unless it is derived from a key.
-constexpr size_t kIdHashBytes = 2;
 
 uint32_t GetShardOfHash(uint32_t hash, uint32_t shard_count) {
   return shard_count == 1 ? 0 : 1 + static_cast<uint32_t>(uint64_t{hash} * shard_count >> 32);
@@ -71,22 +54,23 @@ uint32_t GetGenerationOfId(const pb::ShardMap& map, std::string_view operation_i
   return generation;
 }
 
+std::string_view FindFirstName(const pb::Operation& operation, std::string_view namespace_name) {
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    if (mutation.target_namespace() == namespace_name) {
+      return mutation.target_name();
+    }
+    if (mutation.source_namespace() == namespace_name && !IsCopy(mutation) &&
+        mutation.type() != pb::Mutation::REQUIRE_PROPERTIES) {
+      return mutation.source_name();
+    }
+  }
+  return {};
+}
+
 uint32_t GetHomeShard(const pb::ShardMap& map, std::string_view home_namespace,
                       const pb::Operation& operation) {
   return GetShardOfName(map, GetGenerationOfId(map, operation.operation_id()),
                         FindFirstName(operation, home_namespace));
-}
-
-uint32_t GetShardOfId(const pb::ShardMap& map, std::string_view operation_id) {
-  const uint64_t hash = ParseBigEndian(operation_id.substr(operation_id.size() - kIdHashBytes));
-  return GetShardOfHash(static_cast<uint32_t>(hash << 16),
-                        GetShardCount(map, GetGenerationOfId(map, operation_id)));
-}
-
-OperationId AlignIdWithOperation(const OperationId& plain_id, std::string_view home_namespace,
-                                 const pb::Operation& operation, std::string_view delimiter) {
-  return plain_id.AlignWith(home_namespace,
-                            GetShardKey(FindFirstName(operation, home_namespace), delimiter));
 }
 
 }  // namespace deed

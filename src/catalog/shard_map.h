@@ -39,17 +39,13 @@ uint32_t GetShardOfName(const pb::ShardMap& map, uint32_t generation, std::strin
 // have different timestamps, so it belongs to generation 0.
 uint32_t GetGenerationOfId(const pb::ShardMap& map, std::string_view operation_id);
 
+// Returns the first name that `operation` binds, removes or requires in `namespace_name`. That of a
+// drop is its prefix, and that of a mutation of a whole namespace is empty.
+std::string_view FindFirstName(const pb::Operation& operation, std::string_view namespace_name);
+
 // Returns the shard of `home_namespace` that holds the receipt. Requires a mutation.
 uint32_t GetHomeShard(const pb::ShardMap& map, std::string_view home_namespace,
                       const pb::Operation& operation);
-
-// Returns the shard that has a receipt for every use of `operation_id` in its namespace (S48).
-uint32_t GetShardOfId(const pb::ShardMap& map, std::string_view operation_id);
-
-// Returns an id whose shard is the home shard of `operation` in nearly every map. The operation
-// then needs no claim in its home.
-OperationId AlignIdWithOperation(const OperationId& plain_id, std::string_view home_namespace,
-                                 const pb::Operation& operation, std::string_view delimiter);
 
 // Returns true if the generation of `operation_id` has several shards.
 inline bool HasSeveralHomes(const pb::ShardMap& map, std::string_view operation_id) {

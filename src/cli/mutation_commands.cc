@@ -46,9 +46,13 @@ Result<std::map<size_t, LocalPart>> TakeDirectories(Json& transaction) {
 }
 
 void ReportUnresolvedOnSignal(const OperationRequest& operation) {
-  SetSignalReport(DescribeOutcome({{"outcome", GetOutcomeName(OutcomeKind::kUnresolved)},
-                                   {"operation_id", operation.operation_id.ToString()},
-                                   {"namespace", operation.home_namespace}}));
+  Json outcome = {{"outcome", GetOutcomeName(OutcomeKind::kUnresolved)},
+                  {"operation_id", operation.operation_id.ToString()},
+                  {"namespace", operation.home_namespace}};
+  if (operation.first_name) {
+    outcome["first_name"] = *operation.first_name;
+  }
+  SetSignalReport(DescribeOutcome(outcome));
 }
 
 // Checks all local input before it opens a node or uploads anything.
@@ -68,9 +72,10 @@ Result<ExitCode> RunTransaction(const CommonOptions& options, Json transaction,
                           client->Stage(GetHomeNamespace(mutations), part));
   }
   // A new id is created only now, because a long upload could leave it below the horizon.
-  const OperationRequest operation{
-      GetHomeNamespace(mutations),
-      operation_id.value_or(AlignOperationId(client->CreateOperationId(), mutations))};
+  const OperationRequest operation{.home_namespace = GetHomeNamespace(mutations),
+                                   .operation_id = operation_id.value_or(
+                                       AlignOperationId(client->CreateOperationId(), mutations)),
+                                   .first_name = GetFirstName(mutations)};
   ReportUnresolvedOnSignal(operation);
   DEED_ASSIGN_OR_RETURN(Json outcome, client->Commit(transaction, operation));
   if (const auto* drop = std::get_if<Drop>(&mutations.front());
@@ -205,13 +210,17 @@ void AddOperationCommand(Program& program) {
   struct Arguments {
     std::string home_namespace;
     std::string operation_id;
+    std::optional<std::string> first_name;
     bool is_abort = false;
     bool is_verified = false;
   };
   const auto arguments = std::make_shared<Arguments>();
   const auto run = [arguments](const CommonOptions& options) -> Result<ExitCode> {
     DEED_ASSIGN_OR_RETURN(const OperationId id, OperationId::Parse(arguments->operation_id));
-    const OperationRequest request{arguments->home_namespace, id, options.timeout};
+    const OperationRequest request{.home_namespace = arguments->home_namespace,
+                                   .operation_id = id,
+                                   .timeout = options.timeout,
+                                   .first_name = arguments->first_name};
     if (arguments->is_verified) {
       DEED_ASSIGN_OR_RETURN(const StoreOptions store, GetStoreOptions(options));
       DEED_RETURN_IF_ERROR(ResolveStoreConfig(store).status());
@@ -233,6 +242,12 @@ void AddOperationCommand(Program& program) {
       program.AddCommand("operation", "Wait for an operation's outcome and show its evidence", run);
   command.add_option("NAMESPACE", arguments->home_namespace, "Its home namespace")->required();
   command.add_option("ID", arguments->operation_id, "Its operation id")->required();
+  // An empty value is the first name of a mutation of a whole namespace.
+  command
+      .add_option_function<std::string>(
+          "--first-name", [arguments](const std::string& name) { arguments->first_name = name; },
+          "Its first name, which excludes other uses of the id")
+      ->type_name("NAME");
   command.add_flag("--abort", arguments->is_abort, "Refuse it unless it has an outcome");
   command.add_flag("--verify", arguments->is_verified, "Check the evidence against the store");
 }

@@ -21,7 +21,7 @@ constexpr uint32_t kRootKeyHash = 0;
 RequestSample SampleOperation(const pb::Request& request, const OperationId& id, double load,
                               std::string_view delimiter) {
   const bool is_derived = id.GetKeyDigest().has_value();
-  RequestSample sample{.load = std::max(1.0, load), .needs_claim = !is_derived && !id.IsAligned()};
+  RequestSample sample{.load = std::max(1.0, load)};
   const auto names = GetUsedNames(request.execute(), GetNamespaceOfShard(request.namespace_name()));
   if (!names) {
     return sample;
@@ -43,7 +43,7 @@ RequestSample SampleOperation(const pb::Request& request, const OperationId& id,
 void LoadMeter::RecordOperation(const pb::Request& request, const OperationId& id,
                                 double divisible_load) {
   if (request.execute().mutations().empty()) {
-    return;  // RequestMix adds the work of claims to that of their operations.
+    return;  // An abort or a claim.
   }
   RecordDivisibleWork(request, divisible_load);
   indivisible_count_ += divisible_load == 0 ? 1 : 0;

@@ -41,7 +41,6 @@ struct RequestSample {
   double load = 1;
   // The distinct values that select its shards. None for a request that needs all shards.
   std::vector<uint32_t> key_hashes;
-  bool needs_claim = false;  // Its operation id selects a further shard (S48).
 };
 
 struct SplitProposal {

@@ -8,6 +8,14 @@ Result<Outcome> Node::Commit(Transaction transaction) {
   return CallBlocking<Outcome>(this, &Node::CommitAsync, std::move(transaction));
 }
 
+OperationId Node::CreateOperationId(std::string_view home_namespace, std::string_view first_name) {
+  return CreateOperationId().AlignWith(home_namespace, first_name);
+}
+
+OperationId Node::CreateOperationId(const std::vector<Mutation>& mutations) {
+  return AlignOperationId(CreateOperationId(), mutations);
+}
+
 Result<Outcome> Node::WaitForOperation(OperationRequest request) {
   return CallBlocking<Outcome>(this, &Node::WaitForOperationAsync, std::move(request));
 }

@@ -219,7 +219,6 @@ Task<Result<Outcome>> EmbeddedNode::RunCommit(Transaction transaction) {
   trace.is_failed = outcome.ok() && outcome->kind == OutcomeKind::kUnresolved;
   if (outcome.ok()) {
     trace.operation_id = outcome->operation_id;
-    RecordDelimiter(*outcome);
   }
   monitor().RecordLibraryCall(trace, "Commit");
   if (outcome.ok() && trace.upload_bytes > 0) {

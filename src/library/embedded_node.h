@@ -75,7 +75,6 @@ class EmbeddedNode final : public Node {
   void ReleaseViewAsync(ViewRequest request, Callback<bool> callback) override;
   void GetPropertiesAsync(std::string namespace_name, std::chrono::milliseconds timeout,
                           Callback<VersionedProperties> callback) override;
-  std::string FindShardKeyDelimiter(std::string_view namespace_name) override;
   void ListViewsAsync(std::string namespace_name, std::chrono::milliseconds timeout,
                       Callback<ViewList> callback) override;
   void RestoreAsync(RestoreRequest request, Callback<RestoreReport> callback) override;
@@ -114,7 +113,6 @@ class EmbeddedNode final : public Node {
 
  private:
   Task<Result<Outcome>> RunCommit(Transaction transaction);
-  void RecordDelimiter(const Outcome& outcome);
   NodeService& service() { return *components_->service; }
   RequestMonitor& monitor() { return *components_->monitor; }
   bool IsInherited() const { return calls_->handle()->IsInherited(); }
@@ -132,9 +130,6 @@ class EmbeddedNode final : public Node {
   std::shared_ptr<CallRunner> calls_;
   std::unique_ptr<LibraryComponents> components_;
   std::unique_ptr<EventLoop> loop_;
-  std::mutex delimiter_mutex_;
-  // By namespace: those that the latest outcomes have stated.
-  std::map<std::string, std::string, std::less<>> shard_key_delimiters_;
 };
 
 }  // namespace deed

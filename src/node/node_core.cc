@@ -144,6 +144,20 @@ Task<LogId> FindOldLog(NodeComponents& node, TimePoint deadline, std::string add
   co_return LogId{is_old ? reply->report().log_id() : 0};
 }
 
+Status ValidateOperationRequest(const OperationRequest& request) {
+  DEED_RETURN_IF_ERROR(ValidateNamespace(request.home_namespace));
+  const std::string first_name = request.first_name.value_or("");
+  return first_name.empty() ? Status() : ValidateName("first_name", first_name, kMaxPartNameBytes);
+}
+
+// Only an unresolved outcome is followed by a wait or an abort.
+Result<Outcome> AddFirstName(Result<Outcome> outcome, std::optional<std::string> first_name) {
+  if (outcome.ok() && outcome->kind == OutcomeKind::kUnresolved) {
+    outcome->first_name = std::move(first_name);
+  }
+  return outcome;
+}
+
 }  // namespace
 
 NodeCore::NodeCore(PoolAccess& pool, PeerTransport* transport, pb::Pool settings,
@@ -334,20 +348,24 @@ Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller,
   const std::optional<OperationId>& given_id = transaction.operation_id;
   OperationId id = given_id ? *given_id : CreateOperationId();
   const std::string home = encoded.home;
-  co_return co_await RunSubmission(components_->submitter.Submit(std::move(encoded), id, !given_id,
-                                                                 GetDeadline(transaction.timeout)),
-                                   id, home);
+  std::string first_name(FindFirstName(encoded.operation, home));
+  co_return AddFirstName(
+      co_await RunSubmission(components_->submitter.Submit(std::move(encoded), id, !given_id,
+                                                           GetDeadline(transaction.timeout)),
+                             id, home),
+      std::move(first_name));
 }
 
 Task<Result<Outcome>> NodeCore::WaitForOperation(OperationRequest request) {
-  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.home_namespace));
+  DEED_CO_RETURN_IF_ERROR(ValidateOperationRequest(request));
   Result<Outcome> outcome = co_await RunUntilClosed(components_->outcome_client.WaitForOutcome(
       request, GetDeadline(request.timeout),
       GetDeadline(std::max(request.timeout, kMinLookupTimeout))));
-  if (outcome.ok() || outcome.code() == StatusCode::kInvalidArgument) {
-    co_return outcome;
+  if (!outcome.ok() && outcome.code() != StatusCode::kInvalidArgument &&
+      outcome.code() != StatusCode::kOperationIdReused) {
+    outcome = MakeUnresolvedOutcome(request.operation_id, request.home_namespace, outcome.status());
   }
-  co_return MakeUnresolvedOutcome(request.operation_id, request.home_namespace, outcome.status());
+  co_return AddFirstName(std::move(outcome), std::move(request.first_name));
 }
 
 Task<Result<Outcome>> NodeCore::AbortOperation(OperationRequest request) {
@@ -359,10 +377,11 @@ Task<Result<Outcome>> NodeCore::AbortInHome(OperationRequest request) {
 }
 
 Task<Result<Outcome>> NodeCore::SubmitAbort(OperationRequest request, bool is_home) {
-  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.home_namespace));
-  co_return co_await RunSubmission(
+  DEED_CO_RETURN_IF_ERROR(ValidateOperationRequest(request));
+  Result<Outcome> outcome = co_await RunSubmission(
       components_->outcome_client.AbortOperation(request, is_home, GetDeadline(request.timeout)),
       request.operation_id, request.home_namespace);
+  co_return AddFirstName(std::move(outcome), std::move(request.first_name));
 }
 
 Task<Result<bool>> NodeCore::IsUploadCommitted(std::weak_ptr<StagedUpload> upload) {

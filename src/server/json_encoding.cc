@@ -127,8 +127,8 @@ std::string FormatResult(const Outcome& outcome) {
     json.AddString("attempt_id", outcome.evidence->attempt_id);
     json.EndObject();
   }
-  if (!outcome.shard_key_delimiter.empty()) {
-    json.AddString("shard_key_delimiter", outcome.shard_key_delimiter);
+  if (outcome.first_name) {
+    json.AddString("first_name", *outcome.first_name);
   }
   if (outcome.horizon_ms != 0) {
     json.AddInteger("horizon_ms", outcome.horizon_ms);

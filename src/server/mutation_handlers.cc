@@ -102,8 +102,10 @@ Task<Status> CallOperationMethod(ApiRequest& request, OperationMethod method) {
   DEED_CO_ASSIGN_OR_RETURN(request.operation_id, OperationId::Parse(request.name));
   // An abort that is repeated returns the same outcome.
   const auto fetch_outcome = [&]() -> Task<Result<Outcome>> {
-    return (request.context.service.*
-            method)({request.namespace_name, *request.operation_id, request.timeout});
+    return (request.context.service.*method)({.home_namespace = request.namespace_name,
+                                              .operation_id = *request.operation_id,
+                                              .timeout = request.timeout,
+                                              .first_name = request.FindParameter("first_name")});
   };
   Task<Result<std::shared_ptr<Outcome>>> call = request.FetchReserved<Outcome>(fetch_outcome);
   DEED_CO_ASSIGN_OR_RETURN(

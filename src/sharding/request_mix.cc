@@ -41,7 +41,6 @@ void RequestMix::AddSamples(std::vector<RequestSample> samples) {
   for (const RequestSample& sample : samples_) {
     const bool is_across_shards = sample.key_hashes.size() != 1;
     totals_.load += sample.load;
-    totals_.claim_count += sample.needs_claim ? 1 : 0;
     totals_.cross_shard_fraction +=
         is_across_shards ? 1.0 / static_cast<double>(samples_.size()) : 0;
     ++totals_.request_counts[sample.key_hashes.size()];
@@ -60,7 +59,7 @@ double RequestMix::GetMeanWork(uint32_t shard_count) const {
   if (shard_count == 1 || samples_.empty()) {
     return 1.0 / shard_count;
   }
-  double load = totals_.load + totals_.claim_count * (1 - 1.0 / shard_count);
+  double load = totals_.load;
   for (const auto& [key_count, request_count] : totals_.request_counts) {
     load += request_count * 2 * kShareLoad * GetExpectedShareCount(key_count, shard_count);
   }

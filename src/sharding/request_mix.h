@@ -33,7 +33,6 @@ class RequestMix {
  private:
   struct Totals {
     double load = 0;
-    double claim_count = 0;
     double cross_shard_fraction = 0;
     double max_key_load = 0;  // What the requests of one key would cost the shard of that key.
     std::map<size_t, double> request_counts;  // By their number of keys.

@@ -6,17 +6,18 @@ import random
 import time
 
 from api_client import get_path
-from operation_ids import generate_aligned_id, generate_plain_id, get_shard_key
+from operation_ids import generate_aligned_id, generate_plain_id, get_first_name
 from operations import Transaction, commit_mutations
 from recorder import UnsettledError
 
 
 class Candidate(Transaction):
-    """One of the transactions of a race. It creates names that no other transaction uses."""
+    """One of the transactions of a race. No other race uses its names."""
 
     def start_record(self, index):
         self.record = self.recorder.start_operation(f"{self.id}/{index}", ["reused id"])
         self.answers = []
+        self.first_name = get_first_name(self.namespaces[0], self.mutations)
 
     async def send_until_answered(self):
         recorder = self.recorder
@@ -60,11 +61,16 @@ class IdRace:
             Candidate(recorder, self.generate_puts()) for _ in range(random.randint(1, 3))
         ]
         first, self.aligned_home = self.candidates[0], None
+        if random.random() < 0.5:  # An equal first name, with other content.
+            files = {"data": ((next(recorder.serial), 20),)}
+            self.candidates.append(
+                Candidate(recorder, [put | {"files": files} for put in first.mutations])
+            )
         self.id = generate_plain_id()
         if recorder.should_align_id():
             self.aligned_home = first.namespaces[0]
             self.id = generate_aligned_id(
-                self.aligned_home, get_shard_key(self.aligned_home, first.mutations)
+                self.aligned_home, get_first_name(self.aligned_home, first.mutations)
             )
         for index, candidate in enumerate(self.candidates):
             candidate.id = self.id
@@ -91,13 +97,14 @@ class IdRace:
         await asyncio.sleep(random.uniform(0, 0.05))
         method, namespace = random.choice(["GET", "DELETE"]), random.choice(self.namespaces)
         path = get_path(namespace, "operations", self.id)
-        self.lookups.append(
-            (method, namespace, await self.recorder.send_request(method, path, timeout_s=0.3))
-        )
+        is_named = self.recorder.should_use_new_call(0.6)
+        first_name = random.choice(self.candidates).first_name if is_named else None
+        reply = await self.recorder.send_request(method, path, timeout_s=0.3, first_name=first_name)
+        self.lookups.append((method, namespace, first_name, reply))
 
     def check_answers(self):
         has_abort = any(
-            method == "DELETE" and reply.status != 400 for method, _, reply in self.lookups
+            method == "DELETE" and reply.status != 400 for method, _, _, reply in self.lookups
         )
         valid = [
             candidate
@@ -117,8 +124,12 @@ class IdRace:
             self.recorder.counts[f"id race {sorted(statuses)}"] += 1
             if not statuses <= expected or (200 in statuses and len(statuses) > 1):
                 self.report_violation("OUT2", f"tries with a reused id got {sorted(statuses)}")
-            if candidate.is_committed() and any(other.is_committed() for other in conflicts):
-                self.report_violation("OUT2", "two operations with one id committed")
+            # With different first names, they may reach different shards.
+            twins = [other for other in conflicts if other.first_name == candidate.first_name]
+            if (candidate.is_committed() and any(other.is_committed() for other in twins)) or any(
+                reply.json.get("reason") == "already_exists" for reply in candidate.answers
+            ):
+                self.report_violation("OUT2", "two operations with one id and first name ran")
             if not has_abort and any(
                 reply.json.get("reason") == "aborted" for reply in candidate.answers
             ):
@@ -132,19 +143,22 @@ class IdRace:
         return first == second
 
     def check_lookups(self):
-        for method, namespace, reply in self.lookups:
+        for method, namespace, first_name, reply in self.lookups:
             self.recorder.counts[f"id race {method} {reply.status}"] += 1
-            commits = [
-                candidate.answers[0]
+            selected = [
+                candidate
                 for candidate in self.candidates
-                if candidate.is_committed() and namespace in candidate.namespaces
+                if candidate.is_committed() and first_name in (None, candidate.first_name)
             ]
+            commits = [each.answers[0] for each in selected if namespace in each.namespaces]
+            is_reused = len(self.candidates) > 1
             if reply.status == 200:
                 # The claim of a rejected candidate leads to the operation that won in its home.
-                commits = commits or [
-                    other.answers[0] for other in self.candidates if other.is_committed()
-                ]
-                is_valid = any(self.have_equal_parts(reply, commit) for commit in commits)
+                is_valid = any(self.have_equal_parts(reply, each.answers[0]) for each in selected)
+            elif reply.status == 422:
+                is_valid = is_reused and (first_name is None or not commits)
+            elif reply.status == 412 and (method, first_name) == ("GET", None):
+                is_valid = is_reused or not commits  # It may be the other operation's outcome.
             elif reply.status == 400:
                 is_valid = self.aligned_home not in (None, namespace) and all(
                     commit.end > reply.start for commit in commits
@@ -177,7 +191,8 @@ class IdRace:
             )
         self.check_answers()
         self.check_lookups()
-        for candidate in self.candidates:
+        # A committed candidate removes its parts before another with its names looks for them.
+        for candidate in sorted(self.candidates, key=Candidate.is_committed, reverse=True):
             candidate.complete_record()
             await self.check_and_remove_parts(candidate)
 

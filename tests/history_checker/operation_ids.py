@@ -27,14 +27,14 @@ def generate_plain_id(offset_s=0):
     return format_id(offset_s, PLAIN_VERSION, random.getrandbits(32))
 
 
-def generate_aligned_id(home, shard_key, offset_s=0):
-    return format_id(offset_s, ALIGNED_VERSION, hash_text(home) << 16 | hash_text(shard_key))
+def generate_aligned_id(home, first_name, offset_s=0):
+    return format_id(offset_s, ALIGNED_VERSION, hash_text(home) << 16 | hash_text(first_name))
 
 
-def get_shard_key(home, mutations):
+def get_first_name(home, mutations):
     for mutation in mutations:
         if "to_name" in mutation and mutation.get("to_namespace", mutation["namespace"]) == home:
             return mutation["to_name"]
-        if home in get_mutated_namespaces(mutation):
+        if home in get_mutated_namespaces(mutation) and mutation["type"] != "require_properties":
             return mutation.get("name") or mutation.get("prefix") or ""
-    raise ValueError(f"no mutation changes the namespace {home!r}")
+    return ""

@@ -8,7 +8,7 @@ import time
 
 from api_client import Reply, build_tar, get_content, get_path
 from catalog_model import get_mutated_namespaces
-from operation_ids import generate_aligned_id, generate_plain_id, get_shard_key
+from operation_ids import generate_aligned_id, generate_plain_id, get_first_name
 from recorder import UnsettledError
 
 OUTCOME_FIELDS = ("outcome", "parts", "reason", "mutation_index", "namespace")
@@ -105,9 +105,10 @@ class Operation(Transaction):
         super().__init__(recorder, mutations)
         home, offset_s = self.namespaces[0], random.choice(self.options.id_offsets)
         self.is_aligned, self.abort_count = recorder.should_align_id(), 0
-        if self.is_aligned:  # A wrong shard key may only cost a store write.
-            shard_key = get_shard_key(home, mutations) if random.random() < 0.8 else "wrong"
-            self.id = generate_aligned_id(home, shard_key, offset_s)
+        self.first_name = get_first_name(home, mutations)
+        if self.is_aligned:  # No node checks the name in an id.
+            name = self.first_name if random.random() < 0.8 else "wrong"
+            self.id = generate_aligned_id(home, name, offset_s)
         else:
             self.id = generate_plain_id(offset_s)
         self.record = recorder.start_operation(
@@ -133,7 +134,10 @@ class Operation(Transaction):
             get_path(namespace, "operations", self.id),
         )
         self.abort_count += kind == "abort"
-        reply = await self.client.send_request(node, method, path, timeout_s=timeout_s)
+        first_name = self.first_name if self.recorder.should_use_new_call(0.5) else None
+        reply = await self.client.send_request(
+            node, method, path, timeout_s=timeout_s, first_name=first_name
+        )
         reply.is_from_aligned_home = self.is_aligned and namespace == self.record["home"]
         has_reached_all = outcome and outcome["outcome"] == "committed"
         if (

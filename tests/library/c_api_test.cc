@@ -142,6 +142,19 @@ TEST_F(CApiTest, AbortRefusesALaterTry) {
   EXPECT_STREQ(CommitMutation(put, id.text).reason, "aborted");
 }
 
+TEST_F(CApiTest, AFirstNameExcludesAnotherOperation) {
+  const DeedOperationId id =
+      CommitMutation({.type = "put", .namespace_name = kNamespace, .name = "a", .is_empty = true})
+          .operation_id;
+  for (const auto function : {deed_abort_named_operation, deed_wait_for_named_operation}) {
+    EXPECT_EQ(CallFunction<DeedOutcome>(function, node_, kNamespace, id.text, "a", 0)->kind,
+              kDeedCommitted);
+    DeedOutcome* outcome = nullptr;
+    EXPECT_THAT(DescribeError(function(node_, kNamespace, id.text, "b", 0, &outcome)),
+                testing::StartsWith("operation_id_reused"));
+  }
+}
+
 TEST_F(CApiTest, PassesTheMemoryLimitOn) {
   const StoreOptions& store = options_.store;
   const DeedNodeOptions options{.pool_url = store.pool_url.c_str(),

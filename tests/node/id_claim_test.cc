@@ -1,17 +1,18 @@
-// The claims of operation ids (S48), on virtual time.
+// The claims and the reuse of operation ids (S48, S220), on virtual time.
 #include <fmt/core.h>
 
+#include <map>
 #include <set>
 #include <vector>
 
 #include "attempt/register.h"
+#include "catalog/queries.h"
 #include "data/staged_upload.h"
 #include "format/keys.h"
 #include "format/shard_name.h"
 #include "node/node_components.h"
 #include "routing/writes/operation_encoding.h"
 #include "service/restore.h"
-#include "sim/cluster/forgotten_claim.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -23,8 +24,7 @@ using ::testing::SizeIs;
 
 class IdClaimTest : public ::testing::Test {
  protected:
-  explicit IdClaimTest(Duration min_tenure = PlacementTuning().min_tenure) {
-    cluster_.default_config().tuning.placement.min_tenure = min_tenure;
+  IdClaimTest() {
     cluster_.default_config().options.max_shard_count = 3;
     cluster_.default_config().options.split_load = 50;
     for (const char* server_id : {"n0", "n1", "n2"}) {
@@ -46,11 +46,54 @@ class IdClaimTest : public ::testing::Test {
     cluster_.scheduler().RunFor(20s);
   }
 
-  Result<Outcome> Abort(const std::string& namespace_name, OperationId id) {
-    return GetNode().Run(GetNode().core().AbortOperation({namespace_name, id}));
+  Result<Outcome> Abort(const std::string& namespace_name, OperationId id,
+                        std::optional<std::string> first_name = {}) {
+    return GetNode().Run(GetNode().core().AbortOperation({.home_namespace = namespace_name,
+                                                          .operation_id = id,
+                                                          .first_name = std::move(first_name)}));
   }
-  Result<Outcome> Wait(const std::string& namespace_name, OperationId id) {
-    return GetNode().Run(GetNode().core().WaitForOperation({namespace_name, id, 1s}));
+  Result<Outcome> Wait(const std::string& namespace_name, OperationId id,
+                       std::optional<std::string> first_name = {}) {
+    return GetNode().Run(
+        GetNode().core().WaitForOperation({namespace_name, id, 1s, {}, std::move(first_name)}));
+  }
+  Result<Outcome> TryCommit(std::vector<Mutation> mutations, OperationId id) {
+    return GetNode().Run(GetNode().core().Commit({std::move(mutations), id}));
+  }
+  Put CreateEmptyPut(const std::string& name, const std::string& namespace_name = "t") {
+    return {.namespace_name = namespace_name, .name = name, .is_empty = true};
+  }
+
+  // Returns the map of "t", which is split.
+  pb::ShardMap GetMap() {
+    EXPECT_TRUE(GetNode().Run(GetNode().core().ListParts("t", {.limit = 1}, kNoDeadline)).ok());
+    return GetNode().core().components().shard_maps.Get("t");
+  }
+  // Returns a name that starts with `prefix`, and belongs to that shard of "t".
+  std::string FindName(uint32_t shard_number, std::string prefix = "name") {
+    const pb::ShardMap map = GetMap();
+    for (int index = 0; index < 1000; ++index) {
+      std::string name = fmt::format("{}{}", prefix, index);
+      if (GetShardOfName(map, GetCurrentGeneration(map), name) == shard_number) {
+        return name;
+      }
+    }
+    ADD_FAILURE() << "the namespace has no shard " << shard_number;
+    return prefix;
+  }
+
+  // Logs a claim without a home in that shard of "t", as releases before 0.7 did in the home.
+  void StoreHomeClaim(const std::vector<Mutation>& mutations, const OperationId& id,
+                      uint32_t shard_number) {
+    pb::Request claim;
+    claim.set_namespace_name(GetShardName("t", shard_number));
+    claim.set_generation(GetCurrentGeneration(GetMap()));
+    claim.mutable_execute()->set_operation_id(std::string(ViewBytes(id.bytes)));
+    claim.mutable_execute()->set_mutation_digest(
+        EncodeTransaction(mutations)->operation.mutation_digest());
+    const Result<pb::Reply> reply =
+        GetNode().Run(GetNode().core().components().sender.SendAbort(claim, kNoDeadline));
+    ASSERT_TRUE(reply.ok() && reply->receipt().has_slot());
   }
 
   // The pool then looks like one that a version without claims has created.
@@ -270,168 +313,213 @@ TEST_F(IdClaimTest, AnotherNodeCommitsAnUploadWhoseBlobsWereLate) {
 }
 
 // A new node has no map, and so starts with the wrong shard.
-TEST_F(IdClaimTest, ConcurrentUsesOfAnIdCommitOnceInASplitNamespace) {
+TEST_F(IdClaimTest, ConcurrentUsesOfAnIdCommitOnceInEachShard) {
   Split("t");
   nodes_.push_back(&cluster_.StartNode("n3"));
   for (int round = 0; round < 6; ++round) {
     const OperationId id = CreateId();
-    std::vector<Transaction> transactions;
+    std::vector<std::string> names;
     for (int index = 0; index < 12; ++index) {
-      transactions.push_back(
-          {{CreatePut(*nodes_[index % 4], "t", fmt::format("p{}_{}", round, index))}, id});
+      names.push_back(FindName(1 + index % 2, fmt::format("p{}_{}_", round, index)));
     }
     std::vector<Future<Result<Outcome>>> outcomes;
     for (int index = 0; index < 12; ++index) {
-      sim::SimNode& node = *nodes_[index % 4];
-      outcomes.push_back(SpawnFuture(node.tasks(), node.core().Commit(transactions[index])));
+      sim::SimNode& node = *nodes_[index / 3];
+      outcomes.push_back(
+          SpawnFuture(node.tasks(), node.core().Commit({{CreateEmptyPut(names[index])}, id})));
     }
     cluster_.scheduler().RunFor(5s);
     std::multiset<StatusCode> codes;
-    for (const Future<Result<Outcome>>& outcome : outcomes) {
-      codes.insert(outcome.Get().code());
+    for (int index = 0; index < 12; ++index) {
+      const Result<Outcome>& outcome = outcomes[index].Get();
+      codes.insert(outcome.code());
+      EXPECT_EQ(GetNode().Run(GetNode().core().Resolve({"t", names[index]})).ok(), outcome.ok());
+      for (const Result<Outcome>& answer :
+           {Wait("t", id, names[index]), Abort("t", id, names[index])}) {
+        ASSERT_EQ(answer.code(), outcome.code());
+        EXPECT_EQ(answer.ok() ? answer->parts.at(0).name : names[index], names[index]);
+      }
     }
-    EXPECT_EQ(codes.count(StatusCode::kOperationIdReused), 11);
-    const Outcome outcome = ExpectOutcome(Abort("t", id));
-    EXPECT_THAT(outcome, IsCommitted());
-    EXPECT_THAT(outcome.parts, SizeIs(1));
+    EXPECT_EQ(codes.count(StatusCode::kOk), 2);
+    EXPECT_EQ(codes.count(StatusCode::kOperationIdReused), 10);
+    EXPECT_THAT(ExpectOutcome(Abort("t", id)).parts, SizeIs(1));
   }
 }
 
-TEST_F(IdClaimTest, AGeneratedIdNeedsNoClaimAndCannotBeReused) {
+TEST_F(IdClaimTest, APlainIdNeedsNoClaimInASplitHome) {
   Split("t");
-  sim::SimNode& node = GetNode();
   const uint64_t claim_count = cluster_.GetCounters()["node.id_claims"];
-  std::vector<OperationId> ids(12);
-  for (size_t index = 0; index < ids.size(); ++index) {
-    ids[index] = Publish(node, "t", fmt::format("p{}", index)).operation_id;
+  for (int index = 0; index < 12; ++index) {
+    const OperationId id = CreateId();
+    Put put = CreateEmptyPut(fmt::format("part{}", index));
+    ASSERT_THAT(ExpectOutcome(TryCommit({put}, id)), IsCommitted());
+    put.overwrite = true;
+    EXPECT_EQ(TryCommit({put}, id).code(), StatusCode::kOperationIdReused);
   }
   EXPECT_EQ(cluster_.GetCounters()["node.id_claims"], claim_count);
-  for (const OperationId& id : ids) {
-    EXPECT_EQ(node.Run(node.core().Commit({{CreatePut(node, "t", "other")}, id})).code(),
-              StatusCode::kOperationIdReused);
+}
+
+TEST_F(IdClaimTest, TheOutcomeOfAnotherFirstNameIsAnError) {
+  const OperationId id = CreateId();
+  ASSERT_THAT(ExpectOutcome(TryCommit({CreateEmptyPut("first")}, id)), IsCommitted());
+  for (const char* name : {"second", ""}) {
+    EXPECT_EQ(Wait("t", id, name).code(), StatusCode::kOperationIdReused);
+    EXPECT_EQ(Abort("t", id, name).code(), StatusCode::kOperationIdReused);
+  }
+  EXPECT_THAT(ExpectOutcome(Wait("t", id, "first")), IsCommitted());
+  EXPECT_EQ(Wait("t", id, "\xff").code(), StatusCode::kInvalidArgument);
+}
+
+// The caller may have stated a wrong name, so `aborted` would deny the commit.
+TEST_F(IdClaimTest, AnAbortBesideACommitInAnotherShardIsAnError) {
+  Split("t");
+  const std::string first = FindName(1);
+  const std::string second = FindName(2);
+  const OperationId id = CreateId();
+  ASSERT_THAT(ExpectOutcome(TryCommit({CreateEmptyPut(first)}, id)), IsCommitted());
+  const Outcome pending = ExpectOutcome(Wait("t", id, second));
+  EXPECT_EQ(pending.kind, OutcomeKind::kUnresolved);
+  EXPECT_EQ(pending.first_name, second);
+  EXPECT_EQ(Abort("t", id, second).code(), StatusCode::kOperationIdReused);
+  EXPECT_EQ(TryCommit({CreateEmptyPut(second)}, id).code(), StatusCode::kOperationIdReused);
+  EXPECT_EQ(Wait("t", id, second).code(), StatusCode::kOperationIdReused);
+  EXPECT_THAT(ExpectOutcome(Wait("t", id)), IsCommitted());
+}
+
+TEST_F(IdClaimTest, AnAbortWithAnyFirstNameRefusesTheIdInAllShards) {
+  Split("t");
+  const OperationId id = CreateId();
+  EXPECT_THAT(ExpectOutcome(Abort("t", id, FindName(1))), IsRefused(Reason::kAborted));
+  EXPECT_THAT(ExpectOutcome(TryCommit({CreateEmptyPut(FindName(2))}, id)),
+              IsRefused(Reason::kAborted));
+}
+
+TEST_F(IdClaimTest, AnIdKeepsItsOutcomeAndItsAbortThroughASplit) {
+  const OperationId committed_id = CreateId();
+  const OperationId aborted_id = CreateId();
+  const OperationId unsent_id = CreateId();
+  ASSERT_THAT(ExpectOutcome(TryCommit({CreateEmptyPut("first")}, committed_id)), IsCommitted());
+  ASSERT_THAT(ExpectOutcome(Abort("t", aborted_id, "second")), IsRefused(Reason::kAborted));
+  Split("t");
+  EXPECT_THAT(ExpectOutcome(TryCommit({CreateEmptyPut("first")}, committed_id)), IsCommitted());
+  EXPECT_THAT(ExpectOutcome(Abort("t", committed_id, "first")), IsCommitted());
+  EXPECT_THAT(ExpectOutcome(TryCommit({CreateEmptyPut("second")}, aborted_id)),
+              IsRefused(Reason::kAborted));
+  EXPECT_THAT(ExpectOutcome(TryCommit({CreateEmptyPut("third")}, unsent_id)), IsCommitted());
+  EXPECT_THAT(ExpectOutcome(Wait("t", unsent_id, "third")), IsCommitted());
+}
+
+TEST_F(IdClaimTest, TheFirstNameSelectsAmongTheClaimsOfAnId) {
+  Split("t");
+  const OperationId id = CreateId();
+  const std::map<std::string, std::string> names = {{"a", FindName(1)}, {"b", FindName(2)}};
+  for (const auto& [home, name] : names) {
+    ASSERT_THAT(
+        ExpectOutcome(TryCommit({CreateEmptyPut(name, home), CreateEmptyPut("in_" + home)}, id)),
+        IsCommitted());
+  }
+  for (const auto& [home, name] : names) {
+    EXPECT_EQ(ExpectOutcome(Abort("t", id, name)).home_namespace, home);
+    EXPECT_EQ(TryCommit({CreateEmptyPut(name)}, id).code(), StatusCode::kOperationIdReused);
+  }
+  EXPECT_EQ(Abort("t", id).code(), StatusCode::kOperationIdReused);
+}
+
+TEST_F(IdClaimTest, EachOfTwoDropsWithOneIdCanBeUndone) {
+  Split("t");
+  const OperationId id = CreateId();
+  const std::vector<std::string> prefixes = {FindName(1, "x"), FindName(2, "y")};
+  for (const std::string& prefix : prefixes) {
+    ASSERT_THAT(Publish(GetNode(), "t", prefix + "/part"), IsCommitted());
+    ASSERT_THAT(ExpectOutcome(TryCommit({Drop{"t", prefix}}, id)), IsCommitted());
+  }
+  for (const std::string& prefix : prefixes) {
+    const Status status =
+        Restore({.namespace_name = "t", .to_namespace = "t", .before = id, .prefix = prefix});
+    ASSERT_TRUE(status.ok()) << status.message();
+    EXPECT_TRUE(GetNode().Run(GetNode().core().Resolve({"t", prefix + "/part"})).ok());
   }
 }
 
-class IdClaimWithoutMovesTest : public IdClaimTest {
- protected:
-  IdClaimWithoutMovesTest() : IdClaimTest(/*min_tenure=*/60min) {}
-};
-
-// A claim that is only in memory is lost if enough processes resume from memory snapshots.
-TEST_F(IdClaimWithoutMovesTest, NoOperationIsExecutedBeforeItsClaimIsStored) {
+TEST_F(IdClaimTest, AStoredClaimInTheHomeNeitherStopsNorHidesItsOperation) {
   Split("t");
-  sim::SimNode& node = GetNode();
-  ASSERT_THAT(Publish(node, "t", "first"), IsCommitted());  // The node learns the map.
-  const auto find_leader = [&](uint32_t shard_number) {
-    return *std::ranges::find_if(nodes_, [&](sim::SimNode* leader) {
-      return leader->core().components().own_log.Find(ShardId(GetShardName("t", shard_number))) !=
-             nullptr;
-    });
-  };
-  int checked_count = 0;
-  for (int index = 0; index < 60; ++index) {
-    const OperationId id = CreateId();
-    const Transaction transaction{{CreatePut(node, "t", id.ToString())}, id, 50ms};
-    const pb::ShardMap map = node.core().components().shard_maps.Get("t");
-    // The first rounds let each leader serve claims without a fault.
-    if (sim::SimNode* claim_leader =
-            index < 30 ? nullptr : find_leader(GetShardOfId(map, ViewBytes(id.bytes)));
-        claim_leader != nullptr &&
-        claim_leader !=
-            find_leader(GetShardOfName(map, GetCurrentGeneration(map), id.ToString()))) {
-      cluster_.server().SetFaults({{.methods = {StoreMethod::kPut},
-                                    .client = claim_leader->address(),
-                                    .error_before_apply = 1}});
-      EXPECT_EQ(Commit(node, transaction).kind, OutcomeKind::kUnresolved);
-      cluster_.server().SetFaults({});
-      ++checked_count;
-    }
-    ASSERT_THAT(Commit(node, {transaction.mutations, id}), IsCommitted());
-  }
-  EXPECT_GE(checked_count, 3);
-}
+  const std::string name = FindName(2);
+  const OperationId id = CreateId();
+  StoreHomeClaim({CreateEmptyPut(name)}, id, 1);
+  EXPECT_THAT(ExpectOutcome(TryCommit({CreateEmptyPut(name)}, id)), IsCommitted());
+  EXPECT_THAT(ExpectOutcome(Abort("t", id)), IsCommitted());
+  EXPECT_THAT(ExpectOutcome(Wait("t", id, name)), IsCommitted());
+  EXPECT_EQ(TryCommit({CreateEmptyPut(FindName(1))}, id).code(), StatusCode::kOperationIdReused);
 
-TEST_F(IdClaimTest, AReuseIsDetectedAfterAnEarlierReleaseHasLostAClaim) {
-  Split("t");
-  sim::SimNode& node = GetNode();
-  ASSERT_THAT(Publish(node, "t", "first"), IsCommitted());
-  int forgotten_count = 0;
-  for (int round = 0; round < 12; ++round) {
-    const OperationId id = CreateId();
-    const std::optional<pb::ShardMap> map = sim::StoreClaimLease(nodes_, "t", id);
-    if (map &&
-        node.Run(sim::CommitWithoutClaim(node, *map, CreatePut(node, "t", id.ToString()), id))) {
-      ++forgotten_count;
-      const Put reuse = CreatePut(node, "t", fmt::format("reuse{}", round));
-      EXPECT_EQ(node.Run(node.core().Commit({{reuse}, id})).code(), StatusCode::kOperationIdReused);
-      EXPECT_THAT(ExpectOutcome(Wait("t", id)), IsCommitted());
-    }
-  }
-  EXPECT_GE(forgotten_count, 3);
+  const OperationId unsent_id = CreateId();
+  StoreHomeClaim({Remove{"t", name}}, unsent_id, 1);
+  EXPECT_THAT(ExpectOutcome(Abort("t", unsent_id, name)), IsRefused(Reason::kAborted));
+  EXPECT_THAT(ExpectOutcome(TryCommit({Remove{"t", name}}, unsent_id)),
+              IsRefused(Reason::kAborted));
 }
 
 TEST_F(IdClaimTest, AnOperationThatARejectedUseHasStoppedIsReportedAsReused) {
   Split("t");
-  sim::SimNode& node = GetNode();
-  ASSERT_THAT(Publish(node, "t", "part"), IsCommitted());
-  NodeComponents& components = node.core().components();
+  const std::string name = FindName(1);
+  ASSERT_THAT(Publish(GetNode(), "t", name), IsCommitted());
   const OperationId id = CreateId();
-  pb::Request fence;
-  pb::Operation& claim = *fence.mutable_execute() =
-      EncodeTransaction({Remove{"t", "part"}})->operation;
-  claim.set_operation_id(std::string(ViewBytes(id.bytes)));
-  const pb::ShardMap map = components.shard_maps.Get("t");
-  fence.set_namespace_name(GetShardName("t", GetHomeShard(map, "t", claim)));
-  fence.set_generation(GetCurrentGeneration(map));
-  fence.set_is_id_fenced(true);
-  claim.clear_mutations();
-  ASSERT_TRUE(node.Run(components.sender.SendAbort(fence, kNoDeadline)).ok());
-
-  EXPECT_EQ(node.Run(node.core().Commit({{Remove{"t", "part"}}, id})).code(),
-            StatusCode::kOperationIdReused);
-  EXPECT_TRUE(node.Run(node.core().Resolve({"t", "part"})).ok());
+  StoreHomeClaim({Remove{"t", name}}, id, 1);
+  EXPECT_EQ(TryCommit({Remove{"t", name}}, id).code(), StatusCode::kOperationIdReused);
+  EXPECT_TRUE(GetNode().Run(GetNode().core().Resolve({"t", name})).ok());
 }
 
-TEST_F(IdClaimTest, AClaimDoesNotCountInANewGeneration) {
-  sim::SimNode& node = GetNode();
-  NodeComponents& components = node.core().components();
-  EncodedTransaction encoded = *EncodeTransaction({Remove{"a", "part"}, Remove{"t", "part"}});
-  encoded.operation.set_operation_id(std::string(ViewBytes(CreateId().bytes)));
-  ShardMapCache maps;
-  IdClaims claims({node.runtime(), maps, components.sender, components.sharded_reader},
-                  encoded.home, encoded.operation, {"t"});
-  ASSERT_TRUE(node.Run(claims.Acquire(node.runtime().GetTime() + 10s)).ok());
-  EXPECT_TRUE(claims.AreComplete());
-  pb::ShardMap map;
-  map.add_generations()->set_shard_count(3);
-  maps.Update("t", map);
-  EXPECT_FALSE(claims.AreComplete());
-}
-
-TEST_F(IdClaimTest, ARetryDoesNotRepeatTheClaimsOfAFence) {
+// The receipts of release 0.6 have no first name, and its claims are in the shard of their id.
+TEST_F(IdClaimTest, AFirstNameFindsTheReceiptsOfAnEarlierRelease) {
   Split("t");
-  ASSERT_THAT(Publish(GetNode(), "t", "part"), IsCommitted());
-  sim::SimNode& node = GetNode();
-  NodeComponents& components = node.core().components();
-  EncodedTransaction encoded = *EncodeTransaction({Remove{"t", "part"}});
-  encoded.operation.set_operation_id(std::string(ViewBytes(CreateId().bytes)));
-  FenceCache fences;
-  const auto run_fence = [&] {
-    IdClaims claims({node.runtime(), components.shard_maps, components.sender,
-                     components.sharded_reader, &fences},
-                    encoded.home, encoded.operation, {"t"});
-    claims.RequireHomeFence();
-    return node.Run(claims.Acquire(node.runtime().GetTime() + 10s))->has_value();
+  const std::string name = FindName(2);
+  const OperationId id = CreateId();
+  const auto ask = [&](uint32_t shard_number, const pb::Receipt& receipt) {
+    const auto query = [&](std::string shard_name, uint32_t) -> Task<Result<pb::Reply>> {
+      pb::Reply reply = MakeReply(pb::Reply::OK);
+      reply.mutable_receipt()->set_refusal(pb::Receipt::ABORTED);
+      if (GetShardNumber(shard_name) == shard_number) {
+        *reply.mutable_receipt() = receipt;
+      }
+      co_return reply;
+    };
+    sim::SimNode& node = GetNode();
+    return node
+        .Run(AskPossibleHomes(node.runtime(), node.core().components().shard_maps, "t",
+                              {std::string(ViewBytes(id.bytes)), name}, query, kNoDeadline))
+        ->receipt();
   };
-  EXPECT_FALSE(run_fence());
-  const uint64_t claim_count = cluster_.GetCounters()["node.fence_claims"];
-  EXPECT_GT(claim_count, 0);
-  EXPECT_FALSE(run_fence());
-  EXPECT_EQ(cluster_.GetCounters()["node.fence_claims"], claim_count);
+  pb::Receipt commit;
+  commit.mutable_slot()->set_sequence(1);
+  EXPECT_EQ(ask(2, commit).refusal(), pb::Receipt::NONE);
+  EXPECT_TRUE(MatchesFirstName(ask(2, commit), name));
+  EXPECT_FALSE(MatchesFirstName(ask(1, commit), name));
+  pb::Receipt claim = commit;
+  claim.set_refusal(pb::Receipt::ABORTED);
+  claim.mutable_claim()->set_home_namespace("a");
+  EXPECT_EQ(ask(1, claim).claim().home_namespace(), "a");
+  EXPECT_TRUE(MatchesFirstName(ask(1, claim), name));
+}
 
-  encoded.operation.set_mutation_digest(encoded.operation.mutation_digest() + 2);
-  EXPECT_TRUE(run_fence()) << "another use of the id must be denied";
-  EXPECT_GT(cluster_.GetCounters()["node.fence_claims"], claim_count);
+// A claim that is only in memory is lost in a crash, and an abort would then deny the commit.
+TEST_F(IdClaimTest, NoOperationIsExecutedBeforeItsClaimIsStored) {
+  sim::SimNode& node = GetNode();
+  sim::SimNode& claim_leader = *nodes_[1];
+  ASSERT_THAT(Publish(node, "a", "first"), IsCommitted());
+  ASSERT_THAT(Publish(claim_leader, "t", "first"), IsCommitted());
+  ASSERT_NE(claim_leader.core().components().own_log.Find(ShardId("t")), nullptr);
+  cluster_.server().SetFaults({{.methods = {StoreMethod::kPut},
+                                .client = claim_leader.address(),
+                                .error_before_apply = 1}});
+  const std::vector<Mutation> mutations{Remove{"a", "first"}, Remove{"t", "first"}};
+  const OperationId id = CreateId();
+  const uint64_t request_count = cluster_.GetCounters()["shard.peer_requests"];
+  const Outcome outcome = Commit(node, {mutations, id, 100ms});
+  EXPECT_EQ(outcome.kind, OutcomeKind::kUnresolved);
+  EXPECT_EQ(outcome.first_name, "first");
+  EXPECT_EQ(cluster_.GetCounters()["shard.peer_requests"], request_count);
+  cluster_.server().SetFaults({});
+  EXPECT_THAT(Commit(node, {mutations, id}), IsCommitted());
+  EXPECT_GT(cluster_.GetCounters()["shard.peer_requests"], request_count);
 }
 
 TEST_F(IdClaimTest, ARestoreIsNeverReportedAsRefused) {
@@ -497,9 +585,9 @@ TEST(ExpiredClaimTest, AnOperationWhoseReceiptHasExpiredIsNotReportedAsReused) {
   }
   EncodedTransaction encoded = *EncodeTransaction({Remove{"t", "part"}});
   encoded.operation.set_operation_id(std::string(ViewBytes(id.bytes)));
-  IdClaims::Denial denial{"t", {}};
-  denial.reply.set_code(pb::Reply::OK);
-  pb::Receipt& claim = *denial.reply.mutable_receipt();
+  pb::Reply denial;
+  denial.set_code(pb::Reply::OK);
+  pb::Receipt& claim = *denial.mutable_receipt();
   claim.set_operation_id(encoded.operation.operation_id());
   claim.set_refusal(pb::Receipt::ABORTED);
   claim.set_mutation_digest(encoded.operation.mutation_digest() + 2);

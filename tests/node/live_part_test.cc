@@ -83,7 +83,7 @@ TEST(LivePartTest, AnEarlyReplyFromALivePartHidesNoReceiptOfAnotherShard) {
       co_await Sleep(node.runtime(), 100ms);
       co_return late_reply;
     };
-    return node.Run(AskPossibleHomes(node.runtime(), maps, "t", std::string(ViewBytes(id.bytes)),
+    return node.Run(AskPossibleHomes(node.runtime(), maps, "t", {std::string(ViewBytes(id.bytes))},
                                      query, kNoDeadline));
   };
 

@@ -75,7 +75,6 @@ TEST_F(PropertyTest, AGuardedInsertWithItsMarkerIsOneRecordInASplitNamespace) {
         GetNode(), {{RequireProperties{"t", version}, CreateMarker(fmt::format("{}/part", key)),
                      CreateMarker(fmt::format("{}/marker", key))}});
     EXPECT_THAT(outcome, IsCommitted());
-    EXPECT_EQ(outcome.shard_key_delimiter, "/");
   }
   EXPECT_EQ(GetCounter("shard.commits"), commit_count);
   EXPECT_EQ(GetCounter("node.id_claims"), claim_count);

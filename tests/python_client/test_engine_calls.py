@@ -134,10 +134,10 @@ def test_a_table_above_the_greatest_stated_sequence_can_be_restored(client, name
     assert [part.sequence for part in client.list_parts(namespace)] == expected
 
 
-def test_an_id_is_aligned_with_the_shard_key():
+def test_an_id_is_aligned_with_the_first_name():
     mutations = [deed.RequireProperties("t"), deed.Remove("t", "p1/a/b")]
-    created = deed.create_transaction_id(mutations, shard_key_delimiter="/")
-    assert created[28:] == deed.create_aligned_id("t", "p1/")[28:]
+    assert deed.get_first_name(mutations) == "p1/a/b"
+    assert deed.create_transaction_id(mutations)[28:] == deed.create_aligned_id("t", "p1/a/b")[28:]
 
 
 def test_the_commands_set_show_and_delete(cluster, client, namespace):

@@ -63,3 +63,25 @@ def test_an_aborted_plain_id_names_no_home(client, namespace):
     assert client.abort_operation(namespace, deed.create_operation_id()).namespace == ""
     aligned_id = deed.create_aligned_id(namespace, "p")
     assert client.abort_operation(namespace, aligned_id).namespace == namespace
+
+
+def test_a_first_name_excludes_the_outcome_of_another_operation(cluster, client, namespace):
+    outcome = expect_committed(client.publish(namespace, "a &b", {"f": b"1"}))
+    operation_id = outcome.operation_id
+    for call in (client.wait_for_operation, client.abort_operation):
+        assert call(namespace, operation_id, first_name="a &b") == outcome
+        for first_name in ("other", ""):
+            with pytest.raises(deed.InvalidRequestError, match="first name other than"):
+                call(namespace, operation_id, first_name=first_name)
+    command = ["operation", namespace, operation_id, "--node", cluster.nodes[0].url, "--first-name"]
+    assert b"committed" in run_deed(*command, "a &b").stdout
+    for first_name in ("other", ""):
+        assert b"operation_id_reused" in run_deed(*command, first_name, exit_code=2).stderr
+
+
+def test_an_unresolved_outcome_states_its_first_name(cluster, client, namespace):
+    path = f"/v1/namespaces/{namespace}/operations/{deed.create_operation_id()}"
+    reply = cluster.nodes[0].request("GET", f"{path}?timeout_ms=1&first_name=p")
+    assert (reply.json["outcome"], reply.json["first_name"]) == ("unresolved", "p")
+    with deed.Client("http://127.0.0.1:1", timeout_s=0.05) as unconnected:
+        assert unconnected.commit([deed.Rename("b", "p", "q", to_namespace="a")]).first_name == "q"

@@ -30,7 +30,12 @@ from .mutations import (
     Upload,
 )
 from .open_upload import OpenUpload
-from .operation_ids import create_aligned_id, create_operation_id, create_transaction_id
+from .operation_ids import (
+    create_aligned_id,
+    create_operation_id,
+    create_transaction_id,
+    get_first_name,
+)
 from .outcomes import BoundName, Committed, Evidence, Outcome, Refused, Unresolved
 from .parts import CommonPrefix, FileRange, Part, PartInfo
 from .properties import Properties
@@ -83,4 +88,5 @@ __all__ = [
     "create_aligned_id",
     "create_operation_id",
     "create_transaction_id",
+    "get_first_name",
 ]

@@ -1,6 +1,7 @@
 """The client of the HTTP API."""
 
 import contextlib
+import dataclasses
 import functools
 import io
 import operator
@@ -24,14 +25,20 @@ from ._transaction import Transaction, release_uploads, stage_archive
 from ._view_calls import ViewCalls
 from .changes import ChangePage, request_changes
 from .errors import DeedError, create_error
-from .mutations import Mutation, Put, Upload, get_home_namespace
+from .mutations import Mutation, Put, Upload
 from .open_upload import OpenUpload
-from .operation_ids import create_transaction_id
-from .outcomes import Committed, Outcome
+from .operation_ids import create_transaction_id, get_first_name
+from .outcomes import Outcome, Unresolved
 from .parts import CommonPrefix, FileRange, Part, PartInfo
 from .properties import Properties, decode_properties
 
 _MAX_TRY_TIMEOUT_S = 3600
+
+
+def _add_first_name(outcome: Outcome, first_name: str | None) -> Outcome:
+    if isinstance(outcome, Unresolved):
+        return dataclasses.replace(outcome, first_name=first_name)
+    return outcome
 
 
 class Client(ViewCalls):
@@ -66,7 +73,6 @@ class Client(ViewCalls):
             raise ValueError("urls must contain at least one node URL")
         nodes = [NodeConnections(url, token, ssl_context) for url in urls]
         self._failover = Failover(nodes, timeout_s, try_timeout_s)
-        self._shard_key_delimiters: dict[str, str] = {}  # Of the split namespaces.
 
     def __enter__(self) -> Self:
         return self
@@ -115,12 +121,11 @@ class Client(ViewCalls):
         }
         path = format_path(namespace, "parts", name)
         request = Request("PUT", path, query, headers, Archive(files))
-        return self._request_outcome(request, namespace, operation_id)
+        return self._request_outcome(request, namespace, operation_id, name)
 
     def create_transaction_id(self, mutations: Sequence[Mutation]) -> str:
-        """Returns an aligned id, for the delimiter that earlier outcomes have stated."""
-        delimiter = self._shard_key_delimiters.get(get_home_namespace(mutations), "")
-        return create_transaction_id(mutations, shard_key_delimiter=delimiter)
+        """Returns an aligned id for a commit of `mutations`."""
+        return create_transaction_id(mutations)
 
     def commit(self, mutations: Iterable[Mutation], *, operation_id: str | None = None) -> Outcome:
         """Applies the mutations in order, all or none. Each try stages their files on its node."""
@@ -138,8 +143,7 @@ class Client(ViewCalls):
             transaction.get_staging_url(),
         )
         transaction.release_abandoned_uploads()
-        self._record_delimiter(outcome)
-        return outcome
+        return _add_first_name(outcome, get_first_name(mutations))
 
     def stage(self, files: Files, *, namespace: str = "_") -> Upload:
         """Sends the files of a Put or a Clone ahead of its commit. Nothing is saved yet.
@@ -173,14 +177,21 @@ class Client(ViewCalls):
         if upload.node_url and (upload_id := upload.take_upload_id(upload.node_url)):
             release_uploads(self._create_try(upload.node_url), upload.namespace, [upload_id])
 
-    def wait_for_operation(self, home_namespace: str, operation_id: str) -> Outcome:
-        request = Request("GET", format_path(home_namespace, "operations", operation_id))
-        return self._request_outcome(request, home_namespace, operation_id)
+    def wait_for_operation(
+        self, home_namespace: str, operation_id: str, *, first_name: str | None = None
+    ) -> Outcome:
+        """Without `first_name`, the outcome for a reused id may be that of the other operation."""
+        path = format_path(home_namespace, "operations", operation_id)
+        request = Request("GET", path, {"first_name": first_name})
+        return self._request_outcome(request, home_namespace, operation_id, first_name)
 
-    def abort_operation(self, home_namespace: str, operation_id: str) -> Outcome:
+    def abort_operation(
+        self, home_namespace: str, operation_id: str, *, first_name: str | None = None
+    ) -> Outcome:
         """Refuses the operation unless it has an outcome. Returns Committed if it is too late."""
-        request = Request("DELETE", format_path(home_namespace, "operations", operation_id))
-        return self._request_outcome(request, home_namespace, operation_id)
+        path = format_path(home_namespace, "operations", operation_id)
+        request = Request("DELETE", path, {"first_name": first_name})
+        return self._request_outcome(request, home_namespace, operation_id, first_name)
 
     def resolve(
         self,
@@ -438,20 +449,15 @@ class Client(ViewCalls):
             raise ValueError(f"{url!r} is not among the client's URLs")
         return Try(self._failover.nodes[url], self._failover.try_timeout_s)
 
-    def _request_outcome(self, request: Request, home_namespace: str, operation_id: str) -> Outcome:
+    def _request_outcome(
+        self, request: Request, home_namespace: str, operation_id: str, first_name: str | None
+    ) -> Outcome:
         outcome = self._failover.mutate(
             lambda current: current.request_outcome(request, operation_id, home_namespace),
             operation_id,
             home_namespace,
         )
-        self._record_delimiter(outcome)
-        return outcome
-
-    def _record_delimiter(self, outcome: Outcome) -> None:
-        if isinstance(outcome, Committed) and outcome.shard_key_delimiter:
-            self._shard_key_delimiters[outcome.namespace] = outcome.shard_key_delimiter
-        elif isinstance(outcome, Committed):
-            self._shard_key_delimiters.pop(outcome.namespace, None)
+        return _add_first_name(outcome, first_name)
 
     def _get_json(self, path: str, decode: Callable[[Any], T | None], **query: Any) -> T:
         request = Request("GET", path, query)

@@ -44,17 +44,14 @@ def create_operation_id(timestamp_ms: int | None = None) -> str:
 def create_aligned_id(home_namespace: str, shard_key: str, timestamp_ms: int | None = None) -> str:
     """Returns an id that nodes reject for an operation with another home.
 
-    `shard_key` is that of the first part name that the operation has in its home. Another value
-    costs one more store write in a split namespace.
+    `shard_key` is the operation's first name, or any part of it. It only makes equal ids rarer.
     """
     suffix = _hash_name(home_namespace) + _hash_name(shard_key)
     return _format_id(timestamp_ms, _ALIGNED_VERSION, suffix)
 
 
-def create_transaction_id(
-    mutations: Sequence[Mutation], timestamp_ms: int | None = None, *, shard_key_delimiter: str = ""
-) -> str:
-    """Returns the aligned id for a commit of `mutations`, given the delimiter of their home."""
+def get_first_name(mutations: Sequence[Mutation]) -> str:
+    """Returns the `first_name` for a wait or an abort: that of `mutations` in their home."""
     home_namespace = get_home_namespace(mutations)
     names = (
         name
@@ -62,7 +59,9 @@ def create_transaction_id(
         for namespace, name in get_mutated_names(mutation)
         if namespace == home_namespace and not isinstance(mutation, RequireProperties)
     )
-    shard_key = next(names, "")
-    if shard_key_delimiter:
-        shard_key = "".join(shard_key.partition(shard_key_delimiter)[:2])
-    return create_aligned_id(home_namespace, shard_key, timestamp_ms)
+    return next(names, "")
+
+
+def create_transaction_id(mutations: Sequence[Mutation], timestamp_ms: int | None = None) -> str:
+    """Returns the aligned id for a commit of `mutations`."""
+    return create_aligned_id(get_home_namespace(mutations), get_first_name(mutations), timestamp_ms)

@@ -45,8 +45,6 @@ class Committed(_Outcome):
     evidence: Evidence | None = None
     revision: str | None = None
     """A read of the home namespace with this `min_revision` sees the commit."""
-    shard_key_delimiter: str = field(default="", compare=False)
-    """That of the home, if the node knows it to be split."""
     principal: str = field(default="", compare=False)
     """Who has sent the try that decided the outcome, such as `token:ingest`."""
 
@@ -69,6 +67,8 @@ class Unresolved(_Outcome):
     reason: str
     message: str
     horizon_ms: int | None = None
+    first_name: str | None = field(default=None, compare=False)
+    """For `wait_for_operation` and `abort_operation`, if it is known."""
 
 
 Outcome = Committed | Refused | Unresolved
@@ -90,7 +90,6 @@ def decode_outcome(body: dict[str, Any], operation_id: str, home_namespace: str)
             tuple(parts),
             evidence,
             body.get("revision") or None,
-            body.get("shard_key_delimiter", ""),
             body.get("principal", ""),
         )
     fields = (operation_id, home_namespace, body["reason"], body["message"])

@@ -1,14 +1,19 @@
-// The claims of an operation id (S48). A claim is an abort with the digest of the operation, in a
-// shard that is not its home shard. See journal/claim-lease.md.
+// The claims of an operation id (S48).
+//
+// An operation has its receipt in its home, but a wait or an abort may name any namespace that it
+// mutates. So before it is sent, it logs a claim in each of the others: an abort with its digest
+// and the name of its home. A claim and a real abort exclude each other, since a shard keeps one
+// receipt for each id. As in the home, the operation's first name selects that shard.
+//
+// An operation with one namespace needs no claim. See journal/home-claims.md for the rejected
+// claim in the home, which detected every reuse of an id at the cost of a second write.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <utility>
 
-#include "routing/claims/fence_cache.h"
 #include "routing/reads/sharded_reader.h"
 #include "routing/writes/operation_sender.h"
 
@@ -22,83 +27,59 @@ class IdClaims {
     const ShardMapCache& maps;
     OperationSender& sender;
     ShardedReader& reader;
-    FenceCache* fences = nullptr;  // Without it, a retry repeats the whole fence.
   };
 
-  // The reply of a shard in which the id is aborted, is used otherwise, or is below the horizon.
-  struct Denial {
-    std::string namespace_name;
-    pb::Reply reply;
-  };
-
-  // `home` and `operation` must outlive this object.
+  // `home` and `operation` must outlive this object. `namespace_names` may include `home`.
   IdClaims(const Dependencies& dependencies, const std::string& home,
            const pb::Operation& operation, std::set<std::string> namespace_names)
       : runtime_(dependencies.runtime),
         maps_(dependencies.maps),
         sender_(dependencies.sender),
         reader_(dependencies.reader),
-        fences_(dependencies.fences),
         home_(home),
         operation_(operation),
-        namespace_names_(std::move(namespace_names)) {}
+        unclaimed_names_(std::move(namespace_names)) {
+    unclaimed_names_.erase(home);
+  }
 
-  // Returns true if the operation may be sent to its home shard by the current maps.
-  bool AreComplete() const;
+  // Returns true if the operation may be sent to its home shard.
+  bool AreComplete() const { return unclaimed_names_.empty(); }
 
-  // Returns nullopt if AreComplete has become true. Fails with kUnavailable if a map has changed.
-  Task<Result<std::optional<Denial>>> Acquire(TimePoint deadline);
-
-  // S110, for an operation whose home shard is that of its id. That shard's NO_RECEIPT asks for a
-  // fence, which the next Acquire logs.
-  void RequireHomeFence() { stages_[GetKey(home_)] = Stage::kNeedsFence; }
-  bool IsHomeFenced() const { return GetStage(home_) == Stage::kFenced; }
+  // Returns nullopt if AreComplete has become true, or else a denial: the reply of a shard in which
+  // the id is aborted, is used otherwise, or is below the horizon. Fails with kUnavailable if a map
+  // has changed.
+  Task<Result<std::optional<pb::Reply>>> Acquire(TimePoint deadline);
 
   // The operation must not be executed, but an earlier try may have an outcome. Returns an OK or
   // BELOW_HORIZON reply.
-  Task<Result<pb::Reply>> AnswerDeniedOperation(Denial denial, TimePoint deadline);
+  Task<Result<pb::Reply>> AnswerDeniedOperation(pb::Reply denial, TimePoint deadline);
 
-  // `reply` is from the home shard. NO_RECEIPT calls RequireHomeFence. Only a rejected use of the
-  // id logs the operation's own claim there (S110), and that stops both uses. Such a reply is
-  // changed to report the reuse.
+  // `reply` is from the home shard. If it has the operation's own claim, it is changed to report a
+  // reuse (S140).
   void ObserveHomeReply(pb::Reply& reply);
 
   // The namespaces that were never written when they answered a claim or the operation.
   const std::set<std::string>& unwritten_names() const { return unwritten_names_; }
 
  private:
-  using Key = std::pair<std::string, uint32_t>;  // A namespace, and the generation of the id there.
-  enum class Stage { kUnclaimed, kNeedsFence, kFenced, kGranted };
-
-  Stage GetStage(const std::string& namespace_name) const;
-  Key GetKey(const std::string& namespace_name) const;
-  bool IsHomeShard(const std::string& namespace_name, uint32_t shard_number) const;
-  uint32_t GetClaimShard(const std::string& namespace_name) const;
-  bool IsComplete(const std::string& namespace_name) const;
-  Task<Status> AcquireInNamespace(const std::string& namespace_name, TimePoint deadline);
-  Task<Status> SendClaim(const std::string& namespace_name, TimePoint deadline);
-  Task<Status> SendFence(const std::string& namespace_name, TimePoint deadline);
-  Task<Result<pb::Reply>> FindOwnReceipt(const Denial& denial, TimePoint deadline);
-  pb::Request CreateClaim(const std::string& namespace_name, uint32_t shard_number) const;
-  bool CheckGranted(const std::string& namespace_name, pb::Reply reply);
+  Task<Status> SendClaim(std::string namespace_name, TimePoint deadline);
+  pb::Request CreateClaim(const std::string& namespace_name) const;
   void RecordIfUnwritten(const std::string& namespace_name, const pb::Reply& reply);
 
   Runtime& runtime_;
   const ShardMapCache& maps_;
   OperationSender& sender_;
   ShardedReader& reader_;
-  FenceCache* fences_;
   const std::string& home_;
   const pb::Operation& operation_;
-  const std::set<std::string> namespace_names_;
-  // A lost claim does not keep its id in its generation, so each generation has its own stage.
-  std::map<Key, Stage> stages_;
-  std::optional<Denial> denial_;
+  // A claim is a receipt, so it keeps its id in its generation through splits and joins (S45).
+  std::set<std::string> unclaimed_names_;
+  std::optional<pb::Reply> denial_;
   std::set<std::string> unwritten_names_;
 };
 
-// Claims the key of a restore that reads or writes `namespace_name`. Fails with kOperationIdReused
-// if `id` is aborted or is that of an operation.
+// Claims the key of a restore that reads or writes `namespace_name`, under the empty first name.
+// Fails with kOperationIdReused if that shard has an abort or an operation with `id`.
 Task<Status> ClaimRestoreKey(IdClaims::Dependencies dependencies, std::string namespace_name,
                              OperationId id, TimePoint deadline);
 

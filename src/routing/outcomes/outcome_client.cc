@@ -18,6 +18,10 @@ namespace {
 
 constexpr size_t kMaxLookupsInFlight = 64;
 
+OperationSelector CreateSelector(const OperationRequest& request) {
+  return {std::string(ViewBytes(request.operation_id.bytes)), request.first_name};
+}
+
 // The timestamp of an id is from its caller's clock, so it does not show which version has executed
 // the operation.
 Task<Result<bool>> MayLackClaims(PoolAccess& pool, TimePoint deadline) {
@@ -35,12 +39,12 @@ Task<Result<bool>> MayLackClaims(PoolAccess& pool, TimePoint deadline) {
 
 Task<Result<Outcome>> OutcomeClient::WaitForOutcome(OperationRequest request, TimePoint wait_end,
                                                     TimePoint deadline) {
-  const std::string id_bytes(ViewBytes(request.operation_id.bytes));
+  const OperationSelector selector = CreateSelector(request);
   Backoff backoff(runtime_, 20ms);
   const auto poll = [&](const std::string& name) -> Task<Result<pb::Reply>> {
     while (true) {
       DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,
-                               co_await reader_.FindOutcome(name, id_bytes, deadline));
+                               co_await reader_.FindOutcome(name, selector, deadline));
       if (reply.code() != pb::Reply::NO_RECEIPT || !co_await backoff.Wait(wait_end)) {
         co_return reply;
       }
@@ -59,9 +63,10 @@ Task<Result<Outcome>> OutcomeClient::AbortOperation(OperationRequest request, bo
   const auto abort = [&](const std::string& name) -> Task<Result<pb::Reply>> {
     // S111: the operation may never pass this namespace, so a refusal here would prove nothing.
     if (!request.operation_id.PermitsHome(name)) {
-      co_return co_await reader_.FindOutcome(name, operation.operation_id(), deadline);
+      co_return co_await reader_.FindOutcome(name, CreateSelector(request), deadline);
     }
-    Result<pb::Reply> reply = co_await sender_.AbortInAllHomes(name, operation, deadline);
+    Result<pb::Reply> reply =
+        co_await sender_.AbortInAllHomes(name, operation, request.first_name, deadline);
     if (!reply.ok()) {
       co_return pool_.controller->AddRepeatedError(reply.status());
     }
@@ -78,6 +83,12 @@ Task<Result<Outcome>> OutcomeClient::FollowClaims(OperationRequest request, bool
   const OperationId& id = request.operation_id;
   for (std::string name = request.home_namespace;;) {
     DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply, co_await query(name));
+    if (!MatchesFirstName(reply.receipt(), request.first_name)) {  // S220
+      co_return MakeError(StatusCode::kOperationIdReused,
+                          "operation id {} is used with a first name other than {}; no operation "
+                          "with this first_name takes effect",
+                          id.ToString(), QuoteText(request.first_name.value_or("")));
+    }
     DEED_CO_ASSIGN_OR_RETURN(std::optional<std::string> home, FindOtherHome(maps_, name, reply));
     if (home) {
       name = *std::move(home);
@@ -118,8 +129,9 @@ Task<Status> OutcomeClient::CheckNoUnclaimedCommit(const OperationRequest& reque
     const auto check = [&](size_t index) -> Task<Status> {
       DEED_CO_ASSIGN_OR_RETURN(
           const pb::Reply reply,
-          co_await reader_.FindOutcome(names[index], std::string(ViewBytes(id.bytes)), deadline));
-      if (reply.code() != pb::Reply::OK || reply.receipt().refusal() != pb::Receipt::NONE) {
+          co_await reader_.FindOutcome(names[index], CreateSelector(request), deadline));
+      if (reply.code() != pb::Reply::OK || reply.receipt().refusal() != pb::Receipt::NONE ||
+          !MatchesFirstName(reply.receipt(), request.first_name)) {
         co_return Status();
       }
       co_return MakeError(

@@ -12,7 +12,8 @@ namespace deed {
 
 // The caller's side of waits and aborts. They may name any namespace that the operation mutates,
 // and follow its claim from there to the home (S48). Both fail with kInvalidArgument if the outcome
-// cannot be found from that namespace. After any other error, the operation is unresolved.
+// cannot be found from that namespace, and with kOperationIdReused if they find only the outcomes
+// of other operations (S220). After any other error, the operation is unresolved.
 class OutcomeClient {
  public:
   OutcomeClient(PoolAccess& pool, const ShardMapCache& maps, ShardedReader& reader,

@@ -10,7 +10,6 @@
 #include "catalog/queries.h"
 #include "catalog/version.h"
 #include "format/shard_name.h"
-#include "routing/outcomes/outcome_fanout.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -224,17 +223,17 @@ Task<Result<PartPointer>> ShardedReader::SearchEarlierOwners(pb::Request request
 }
 
 Task<Result<pb::Reply>> ShardedReader::FindOutcome(std::string namespace_name,
-                                                   std::string operation_id, TimePoint deadline) {
+                                                   OperationSelector selector, TimePoint deadline) {
   pb::Request request;
-  request.set_find_operation_id(operation_id);
+  request.set_find_operation_id(selector.id_bytes);
   const auto query = [&](std::string shard_name, uint32_t generation) {
     request.set_namespace_name(std::move(shard_name));
     request.set_generation(generation);
     return QueryShard(request, deadline);
   };
-  DEED_CO_ASSIGN_OR_RETURN(
-      pb::Reply reply,
-      co_await AskPossibleHomes(runtime_, maps_, namespace_name, operation_id, query, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,
+                           co_await AskPossibleHomes(runtime_, maps_, namespace_name,
+                                                     std::move(selector), query, deadline));
   for (const std::string& shard_name : reply.shard().decided_shards()) {  // S47
     DEED_CO_RETURN_IF_ERROR(
         co_await WaitForResolution(shard_name, reply.shard().decided_try_id(), deadline));

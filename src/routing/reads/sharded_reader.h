@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "format/token.pb.h"
+#include "routing/outcomes/outcome_fanout.h"
 #include "routing/reads/namespace_reader.h"
 #include "routing/reads/replaced_version_reader.h"
 #include "sharding/shard_map_cache.h"
@@ -39,7 +40,7 @@ class ShardedReader {
   Task<Result<pb::Properties>> ReadProperties(std::string namespace_name, TimePoint deadline);
 
   // Returns OK with a receipt, BELOW_HORIZON or NO_RECEIPT.
-  Task<Result<pb::Reply>> FindOutcome(std::string namespace_name, std::string operation_id,
+  Task<Result<pb::Reply>> FindOutcome(std::string namespace_name, OperationSelector selector,
                                       TimePoint deadline);
 
   // S14. If `reply` answers `operation` without its receipt, returns the proof by the live parts of

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "base/names.h"
@@ -29,10 +30,13 @@ uint32_t GetMaxShardNumber(const pb::ShardMap& map) {
 
 // Omits the views that some of their shards lack. `replies` has one entry for each shard number.
 std::vector<std::vector<pb::View>> GroupViews(const std::vector<pb::ShardReply>& replies) {
-  std::map<std::string, std::vector<pb::View>> groups;
+  // Drops with different prefixes may share an id (S220), and each shard has them in its own order.
+  std::map<std::pair<std::string, std::set<std::string>>, std::vector<pb::View>> groups;
   for (uint32_t number = 0; number < replies.size(); ++number) {
     for (const pb::View& view : replies[number].views()) {
-      if (auto& group = groups[view.id()]; number == view.first_shard() + group.size()) {
+      const auto& prefixes = view.drop().prefixes();
+      if (auto& group = groups[{view.id(), {prefixes.begin(), prefixes.end()}}];
+          number == view.first_shard() + group.size()) {
         group.push_back(view);
       }
     }
@@ -283,6 +287,8 @@ Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest requ
                               .expiry_time_ms = GetExpiryTimeMs(shard_views),
                               .state_time_ms = request.before ? 0 : GetPriorTimeMs(shard_views)};
     }
+  }
+  for (const std::vector<pb::View>& shard_views : history.views) {
     if (const auto& prefixes = shard_views[0].drop().prefixes();
         !prefixes.empty() && IsUndoInPlace(request)) {
       co_return MakeError(StatusCode::kInvalidArgument,
@@ -319,13 +325,14 @@ Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest requ
 Task<Result<pb::Receipt>> RevisionFinder::FindReceipt(const RestoreRequest& request,
                                                       TimePoint deadline) {
   const OperationId id = request.before.value_or(OperationId());
-  DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
-                           co_await shards_.FindOutcome(
-                               request.namespace_name, std::string(ViewBytes(id.bytes)), deadline));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const pb::Reply reply,
+      co_await shards_.FindOutcome(request.namespace_name, {std::string(ViewBytes(id.bytes))},
+                                   deadline));
   if (const std::string& home = reply.receipt().claim().home_namespace(); !home.empty()) {  // S48
     DEED_CO_ASSIGN_OR_RETURN(
         const pb::Reply home_reply,
-        co_await shards_.FindOutcome(home, std::string(ViewBytes(id.bytes)), deadline));
+        co_await shards_.FindOutcome(home, {std::string(ViewBytes(id.bytes))}, deadline));
     if (home_reply.code() != pb::Reply::NO_RECEIPT &&
         home_reply.receipt().refusal() == pb::Receipt::NONE) {
       co_return AddContext(MakeNotRetainedError(request),

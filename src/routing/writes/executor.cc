@@ -7,7 +7,6 @@
 #include "catalog/queries.h"
 #include "format/shard_name.h"
 #include "leader/part_expirer.h"
-#include "routing/claims/claim_lease.h"
 #include "routing/writes/operation_encoding.h"
 #include "sharding/participant.h"
 #include "sharding/transaction_plan.h"
@@ -253,7 +252,6 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
     reply = reply->code() == pb::Reply::NO_RECEIPT ? TryAppend(execution, *home, request)
                                                    : RepeatOutcome(execution, *std::move(reply));
     if (reply) {
-      reply->set_may_have_lost_claim(MayHaveLostClaim(*home, preparation.operation));
       if (reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
         proof = outcomes_.CreateProof(preparation.session, home, *reply, deadline);
         reply->set_is_namespace_unwritten(home->control().IsSoleShard() &&
@@ -299,9 +297,6 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
   Preparation& preparation = execution.preparation;
   const pb::Operation& operation = preparation.operation;
   LogSession& session = *preparation.session;
-  if (MayHaveLostClaim(home, operation) && !request.message.is_id_fenced()) {  // S110
-    return MakeReply(pb::Reply::NO_RECEIPT);
-  }
   std::optional<pb::Receipt> receipt;
   if (preparation.transaction != nullptr) {  // Its references are in the intents.
     if (execution.fence) {                   // S92

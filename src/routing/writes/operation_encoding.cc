@@ -196,10 +196,14 @@ std::string GetHomeNamespace(const std::vector<Mutation>& mutations) {
   return EncodeUnchecked(mutations).home;
 }
 
-OperationId AlignOperationId(const OperationId& plain_id, const std::vector<Mutation>& mutations,
-                             std::string_view shard_key_delimiter) {
+std::string GetFirstName(const std::vector<Mutation>& mutations) {
   const EncodedTransaction encoded = EncodeUnchecked(mutations);
-  return AlignIdWithOperation(plain_id, encoded.home, encoded.operation, shard_key_delimiter);
+  return std::string(FindFirstName(encoded.operation, encoded.home));
+}
+
+OperationId AlignOperationId(const OperationId& plain_id, const std::vector<Mutation>& mutations) {
+  const EncodedTransaction encoded = EncodeUnchecked(mutations);
+  return plain_id.AlignWith(encoded.home, FindFirstName(encoded.operation, encoded.home));
 }
 
 Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutations) {

@@ -63,8 +63,6 @@ Task<Result<pb::Reply>> OperationSender::SendOnce(Submission& submission, TimePo
     switch (reply->code()) {
       case pb::Reply::WRONG_SHARD:
         runtime_.Count<"shard.redirections">();
-        [[fallthrough]];
-      case pb::Reply::NO_RECEIPT:
         co_return reply;
       case pb::Reply::OK:
       case pb::Reply::BELOW_HORIZON:
@@ -99,6 +97,7 @@ Task<Result<pb::Reply>> OperationSender::SendAbort(pb::Request request, TimePoin
 
 Task<Result<pb::Reply>> OperationSender::AbortInAllHomes(const std::string& namespace_name,
                                                          const pb::Operation& operation,
+                                                         std::optional<std::string> first_name,
                                                          TimePoint deadline) {
   const auto abort = [this, &operation, deadline](std::string shard_name, uint32_t generation) {
     pb::Request request;
@@ -110,8 +109,8 @@ Task<Result<pb::Reply>> OperationSender::AbortInAllHomes(const std::string& name
     }
     return SendAbort(std::move(request), deadline);
   };
-  return AskPossibleHomes(runtime_, maps_, namespace_name, operation.operation_id(), abort,
-                          deadline);
+  return AskPossibleHomes(runtime_, maps_, namespace_name,
+                          {operation.operation_id(), std::move(first_name)}, abort, deadline);
 }
 
 // Without a recent timeout, an old operation shows only a slow caller or a wrong clock. A store

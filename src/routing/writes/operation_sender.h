@@ -41,7 +41,7 @@ class OperationSender {
                   ReferenceSource& references, AdmissionController& admission, Router& router,
                   ShardMapCache& maps, WokenShards& woken_shards);
 
-  // Runs one try. Returns an OK, BELOW_HORIZON, NO_RECEIPT or WRONG_SHARD reply, whose map is then
+  // Runs one try. Returns an OK, BELOW_HORIZON or WRONG_SHARD reply, whose map is then
   // cached. Any other reply becomes an error, after `submission` is prepared for the next try.
   Task<Result<pb::Reply>> SendOnce(Submission& submission, TimePoint deadline);
 
@@ -49,9 +49,11 @@ class OperationSender {
   Task<Result<pb::Reply>> SendAbort(pb::Request request, TimePoint deadline);
 
   // Aborts the id of `operation` in each shard of the namespace that may be its home (S45). Returns
-  // an OK or BELOW_HORIZON reply.
+  // an OK or BELOW_HORIZON reply, as AskPossibleHomes does.
   Task<Result<pb::Reply>> AbortInAllHomes(const std::string& namespace_name,
-                                          const pb::Operation& operation, TimePoint deadline);
+                                          const pb::Operation& operation,
+                                          std::optional<std::string> first_name,
+                                          TimePoint deadline);
 
  private:
   bool IsOverdue(const pb::Operation& operation) const;

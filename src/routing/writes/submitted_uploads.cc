@@ -78,9 +78,10 @@ Task<Result<bool>> SubmittedUploads::IsCommitted(UploadKey upload) {
       DEED_CO_ASSIGN_OR_RETURN(
           content_digest, co_await ComputeSoleContentDigest(upload.lock(), runtime_.GetTime()));
     }
-    DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
-                             co_await reader_.FindOutcome(operation.home, operation.id_bytes,
-                                                          runtime_.GetTime() + kLookupTimeout));
+    DEED_CO_ASSIGN_OR_RETURN(
+        const pb::Reply reply,
+        co_await reader_.FindOutcome(operation.home, {operation.id_bytes, operation.first_name},
+                                     runtime_.GetTime() + kLookupTimeout));
     if (const pb::Receipt& receipt = reply.receipt();
         receipt.refusal() == pb::Receipt::NONE &&
         receipt.mutation_digest() == operation.mutation_digest &&
@@ -120,9 +121,10 @@ Task<Status> SubmittedUploads::RevokeIfCommitted(UploadKey key, Entry entry) {
     if (entry.is_committed || key.expired()) {
       break;
     }
-    DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
-                             co_await reader_.FindOutcome(operation.home, operation.id_bytes,
-                                                          runtime_.GetTime() + kLookupTimeout));
+    DEED_CO_ASSIGN_OR_RETURN(
+        const pb::Reply reply,
+        co_await reader_.FindOutcome(operation.home, {operation.id_bytes, operation.first_name},
+                                     runtime_.GetTime() + kLookupTimeout));
     // Below the horizon, nothing proves a commit (S14). The upload then stays staged, and the
     // erasure reports its chunks.
     entry.is_committed =

@@ -22,6 +22,7 @@ class SubmittedUploads {
   struct OperationKey {
     std::string home;
     std::string id_bytes;
+    std::string first_name;
     uint64_t mutation_digest = 0;
     uint64_t content_digest = 0;
 

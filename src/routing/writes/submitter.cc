@@ -123,12 +123,7 @@ void Submitter::AddIdentity(Call& call, bool may_replace_id) {
   if (operation.principal().empty()) {
     operation.set_principal("node:" + identity_.server_id);
   }
-  call.SetId(may_replace_id ? AlignId(call, call.id) : call.id);
-}
-
-OperationId Submitter::AlignId(const Call& call, const OperationId& id) const {
-  return AlignIdWithOperation(id, call.home, call.operation(),
-                              GetShardKeyDelimiter(maps_.Get(call.home)));
+  call.SetId(may_replace_id ? call.id.AlignWith(call.home, call.GetFirstName()) : call.id);
 }
 
 Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
@@ -164,7 +159,7 @@ Task<Result<pb::Reply>> Submitter::SendToHome(Call& call) {
   if (call.has_blobs) {
     submitted_uploads_.RecordSubmission(call.uploads, call.CreateKey());
   }
-  IdClaims claims({runtime_, maps_, sender_, reader_, &fences_}, call.home, operation,
+  IdClaims claims({runtime_, maps_, sender_, reader_}, call.home, operation,
                   GetMutatedNamespaces(operation));
   const auto run_try = [&] { return RunTry(call, claims); };
   Result<pb::Reply> reply = co_await router_.RepeatUntilAnswered(
@@ -178,7 +173,7 @@ Task<Result<pb::Reply>> Submitter::SendToHome(Call& call) {
 
 Task<Result<pb::Reply>> Submitter::RunTry(Call& call, IdClaims& claims) {
   if (!claims.AreComplete()) {
-    DEED_CO_ASSIGN_OR_RETURN(std::optional<IdClaims::Denial> denial,
+    DEED_CO_ASSIGN_OR_RETURN(std::optional<pb::Reply> denial,
                              co_await claims.Acquire(call.deadline));
     if (denial) {
       ++call.submission.try_count;
@@ -190,7 +185,6 @@ Task<Result<pb::Reply>> Submitter::RunTry(Call& call, IdClaims& claims) {
     message.set_namespace_name(
         GetShardName(call.home, GetHomeShard(map, call.home, call.operation())));
     message.set_generation(GetCurrentGeneration(map));
-    message.set_is_id_fenced(claims.IsHomeFenced());
   }
   Result<pb::Reply> reply = co_await sender_.SendOnce(call.submission, call.deadline);
   if (reply.ok()) {
@@ -220,7 +214,6 @@ Result<Outcome> Submitter::ConvertReply(const Call& call, const pb::Reply& reply
          "that of an unknown one; stage the files on this node, and repeat the request"});
   }
   Outcome outcome = DecodeOutcome(pool_.guard->pool_id(), call.id, call.home, reply);
-  outcome.shard_key_delimiter = GetShardKeyDelimiter(maps_.Get(call.home));
   if (call.has_blobs && outcome.kind != OutcomeKind::kUnresolved) {
     submitted_uploads_.RecordFinalOutcome(call.uploads, call.CreateKey(),
                                           outcome.kind == OutcomeKind::kCommitted);

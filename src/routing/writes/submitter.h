@@ -39,8 +39,9 @@ class Submitter {
   // The state of one Submit.
   struct Call {
     const pb::Operation& operation() const { return submission.request.message.execute(); }
+    std::string GetFirstName() const { return std::string(FindFirstName(operation(), home)); }
     SubmittedUploads::OperationKey CreateKey() const {
-      return {home, operation().operation_id(), operation().mutation_digest(),
+      return {home, operation().operation_id(), GetFirstName(), operation().mutation_digest(),
               operation().content_digest()};
     }
     bool MatchesReceipt(const pb::Receipt& receipt) const {
@@ -62,7 +63,6 @@ class Submitter {
 
   // Sets the home, the owner, the principal and the id of the operation.
   void AddIdentity(Call& call, bool may_replace_id);
-  OperationId AlignId(const Call& call, const OperationId& id) const;
   Task<Status> AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
                              TimePoint deadline);
   // Returns an OK or BELOW_HORIZON reply.
@@ -87,7 +87,6 @@ class Submitter {
   OperationSender& sender_;
   UnwrittenMarkerWriter unwritten_markers_{pool_};
   SubmittedUploads submitted_uploads_;
-  FenceCache fences_;
   // Replaces a clock that is behind a horizon that a leader has reported (S14).
   std::atomic<uint64_t> min_timestamp_ms_ = 0;
 };

@@ -16,7 +16,8 @@ Task<Result<pb::Reply>> Submitter::SettleUnexecuted(Call& call, pb::Reply reply,
       call.submission.try_count == 1) {
     const OperationId next = CreateOperationId();
     const uint64_t timestamp_ms = std::max(next.GetTimestampMs(), reply.horizon_ms());
-    call.SetId(AlignId(call, OperationId::Create(timestamp_ms, next.bytes)));
+    call.SetId(
+        OperationId::Create(timestamp_ms, next.bytes).AlignWith(call.home, call.GetFirstName()));
     DEED_CO_ASSIGN_OR_RETURN(reply, co_await SendToHome(call));
     DEED_CO_ASSIGN_OR_RETURN(reply, co_await ConfirmRejection(call, std::move(reply)));
   }
@@ -34,7 +35,8 @@ Task<Result<pb::Reply>> Submitter::ConfirmRejection(Call& call, pb::Reply reply)
   if (reply.receipt().refusal() == pb::Receipt::ABORTED && call.MatchesReceipt(reply.receipt()) &&
       HasSeveralHomes(maps_.Get(call.home), call.operation().operation_id())) {
     DEED_CO_ASSIGN_OR_RETURN(
-        reply, co_await sender_.AbortInAllHomes(call.home, call.operation(), call.deadline));
+        reply, co_await sender_.AbortInAllHomes(call.home, call.operation(), call.GetFirstName(),
+                                                call.deadline));
   }
   if (reply.code() == pb::Reply::BELOW_HORIZON) {
     RecordHorizon(call, reply.horizon_ms());
@@ -61,8 +63,8 @@ void Submitter::RecordHorizon(const Call& call, uint64_t horizon_ms) {
 // S111. The library of an earlier release accepted any 16 bytes as an id, so a stored receipt may
 // have one that only looks aligned. Its retry must not be told that nothing has changed.
 Task<Result<Outcome>> Submitter::RejectIdOfOtherHome(const Call& call) {
-  const Result<pb::Reply> reply =
-      co_await reader_.FindOutcome(call.home, call.operation().operation_id(), call.deadline);
+  const Result<pb::Reply> reply = co_await reader_.FindOutcome(
+      call.home, {call.operation().operation_id(), call.GetFirstName()}, call.deadline);
   if (!reply.ok()) {
     co_return MakeUnresolvedOutcome(call.id, call.home, reply.status());
   }
