@@ -38,7 +38,6 @@ this takes both the comparison and the delay.
 | The later read is sent at once if the head's read is too old, or if an earlier call is overdue. It is not sent for a slow read of the head. | The first two would only wait 10 ms in vain. A slow read has its own hedges, and the round of the next segment overtakes it. |
 | The revocation runs beside the write of the fence. | It then adds nothing to a takeover. It is repeated if the fenced head names another token. |
 | A sealer that misses the witness walks during its 300 ms, and again afterwards. It does not wait if the log has its seal, or if it is the writer. | Otherwise the collector, each command and each shutdown of a whole fleet would wait. |
-| A node whose CPU is scarce does not call its witness. | See below. |
 | The calls are no samples of the link monitor. | They all take one path, and would outweigh the calls that carry payloads. |
 | A head that a repair rebuilds names an unknown witness. | The next sealer then waits, and the tail gets tombstones. |
 | The sweep counts the tombstones of each pass, and adds them to the keys from which it derives its rate. | They are never deleted, so they would otherwise lengthen the passes. A thousand crashes add about 50 pages to a pass. |
@@ -50,6 +49,22 @@ retention period sleeps for the rest, so that its callers still find the objects
 
 **A remaining gap.** On an unsafe store, a sealer's write of the head can replace a checkpoint that has just named another witness. The sealer then revokes the old token. To close that, it would have to create the fence
 object before it reads the head, which adds a round trip to every takeover. The manual lists the case.
+
+## Variants of the calls
+
+These are means of seeds 1 to 4 of `deed-load-sim`, as publish p50 / p99 in ms. The last two scenarios are chaotic, and one seed can double their p99.
+
+| Variant | `limited_links` | Its reads of heads; calls, per second | `target_guarded_inserts` | `cpu_shortage` |
+|---|---|---|---|---|
+| `--commit-witness=false` | 126 / 252 | 463; 0 | 182 / 428 | 168 / 6,811 |
+| **Up to four calls in flight** | **101 / 220** | 397; 303 | 163 / 458 | 136 / 4,875 |
+| One call in flight | 103 / 221 | 402; 300 | 127 / 258 | 160 / 7,999 |
+| No calls while the node's CPU is scarce | 101 / 220 | 397; 303 | 205 / 521 | 136 / 4,875 |
+
+A wrong guess: the first four seeds of `starved_machine` recovered after 6.1 s instead of 4.1 s, and the CPU time of the calls seemed to be the cause. But omitting them while the CPU is scarce changed nothing there, and
+a pause after each late reply made one seed never recover. Over eight seeds, a later build had a mean of 4.8 s against 4.7 s for 0.6.0, whose seeds range from 3.25 to 6.5 s. So neither special case was kept.
+
+With `--commit-witness=false`, eight seeds of that scenario gave the same result as 0.6.0, which checks the division of `head_monitor.cc`.
 
 ## Effect on other features
 

@@ -27,7 +27,7 @@ void WitnessClient::ReportProposal(bool is_new_checkpoint) {
   if (is_new_checkpoint) {
     proposed_witness_ = witness_;
   }
-  has_unreported_proposal_ = is_named_;
+  has_unreported_proposal_ = confirmations_.uses_witness();
   writer_.round_needed().NotifyAll();
 }
 
@@ -39,7 +39,7 @@ void WitnessClient::NameWitness(pb::Head& head) const {
 }
 
 void WitnessClient::UseNamedWitness() {
-  is_named_ = witness_ && witness_->token() == head_.value().witness().token();
+  confirmations_.SetUsesWitness(witness_ && witness_->token() == head_.value().witness().token());
   writer_.round_needed().NotifyAll();
 }
 
@@ -48,12 +48,10 @@ Task<> WitnessClient::RunCalls() {
   TimePoint search_time = TimePoint::min();
   while (!writer_.is_ended()) {
     const TimePoint now = pool_.runtime.GetTime();
-    // A call is one more request than the later read needs, and so is optional work.
-    confirmations_.SetUsesWitness(is_named_ && !pool_.cpu_load->IsScarce(now));
     if (!witness_ && now >= search_time) {
       search_time = now + kWitnessSearchInterval;
       co_await CreateToken();
-    } else if (!witness_ || !is_named_ ||
+    } else if (!witness_ || !confirmations_.uses_witness() ||
                !(has_unreported_proposal_ || confirmations_.NeedsWitnessCall())) {
       co_await writer_.round_needed().Wait();
     } else if (calls_.size() >= kMaxWitnessCallsInFlight) {
@@ -96,7 +94,6 @@ Task<> WitnessClient::CheckToken(pb::CommitWitness witness,
   } else {
     pool_.runtime.Count<"log.failed_witnesses">();
     witness_.reset();
-    is_named_ = false;
     confirmations_.SetUsesWitness(false);
   }
   writer_.Advance();

@@ -39,7 +39,6 @@ class WitnessClient {
 
   std::optional<pb::CommitWitness> witness_;           // The candidate, or the one in use.
   std::optional<pb::CommitWitness> proposed_witness_;  // That of the last proposed checkpoint.
-  bool is_named_ = false;                              // The head names `witness_`.
   bool has_unreported_proposal_ = false;
   TaskScope calls_{pool_.runtime};
   TaskScope sender_{pool_.runtime};

@@ -188,13 +188,6 @@ TEST_F(WitnessedLogTest, SilentWitnessDoesNotDelayACommitUntilItsTimeout) {
   EXPECT_TRUE(WaitUntilEffective(Append(), 190ms).ok());
 }
 
-TEST_F(WitnessedLogTest, WitnessIsNotCalledWhileTheCpuIsScarce) {
-  first_.pool.cpu_load->scarcity_end_time = kNoDeadline;
-  EXPECT_FALSE(IsCommittedWithoutALaterRead());
-  first_.pool.cpu_load->scarcity_end_time = TimePoint::min();
-  EXPECT_TRUE(IsCommittedWithoutALaterRead());
-}
-
 TEST_F(WitnessedLogTest, ReplacementOfAFailedWitnessCountsOnceACheckpointNamesIt) {
   writer_transport_.delays["a"] = 60min;
   writer_transport_.selected_address = "b";
