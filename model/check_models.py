@@ -71,6 +71,8 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "lost_end.pml": [[]],
     "unsafe_store.pml": [[]],
     "zonal_abandonment.pml": [[]],
+    "zonal_fence.pml": [[]],
+    "zonal_mirror_check.pml": [[]],
     "zonal_slot.pml": [[f"SCENARIO_{name}"] for name in ("FALLBACK", "RESTORE", "UNANIMOUS")],
 }
 

@@ -1,7 +1,8 @@
 /*
  * A repair abandons two zonal buckets that it cannot reach, while the writer still can (S52, S77).
  *
- * The repair can fence only the head. No step depends on time, so pauses of the machine are covered.
+ * The segment is unchecked, so the head confirms it. zonal_mirror_check.pml has the other case. No step
+ * depends on time, so pauses of the machine are covered.
  *
  * Property: the writer acknowledges no segment that it has written after the fence. The repair has
  * listed the earlier ones as lost.

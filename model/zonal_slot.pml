@@ -14,7 +14,7 @@
  * of format 4. In RESTORE it needs two zonal buckets (S96). Its memory is restored from a snapshot, and
  * its second life gives the slot another segment. Those rules do not cover both together, which
  * MUTANT_RESTORE_WRITER_FALLS_BACK and REACH_RESTORE_WITH_GUARDED_FALLBACK_FAILS show. In UNANIMOUS,
- * a restored writer has `zonal-fallback`: it needs all three buckets, or one and then the standard one.
+ * a restored writer needs all three buckets, or one and then the standard one. Only that is written today.
  * REACH_DELETED_COPY_LOSES_SEGMENT shows the loss if a bucket drops a copy and keeps its identity.
  * Abstractions: a request and the later check of the bucket's identity are one step, since an identity
  * never returns. No step depends on time. S8 discards the reads and seals of a slot below the floor.

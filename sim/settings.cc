@@ -340,11 +340,8 @@ void AddZonalLogs(RandomSource& random, Settings& settings) {
   settings.has_zonal_logs = true;
   for (NodeConfig& node : settings.nodes) {
     node.tuning.leader.zonal_poll_interval = random.DrawDuration(200ms, 2s);
-    VaryDuration(random, node.tuning.leader.log.zonal_fallback_delay, 5ms, 1s);
+    VaryDuration(random, node.tuning.leader.log.zonal_quorum_timeout, 5ms, 1s);
     VaryDuration(random, node.tuning.repack.zonal_residence, 500ms, settings.duration);
-    // Half of the nodes have a short delay, and the others wait for their buckets (S96).
-    node.options.allows_zonal_fallback =
-        node.tuning.leader.log.zonal_fallback_delay != LogOptions().zonal_fallback_delay;
   }
 }
 

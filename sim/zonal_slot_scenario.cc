@@ -8,6 +8,7 @@
 #include "attempt/reader.h"
 #include "attempt/resolver.h"
 #include "sim/cluster/cluster.h"
+#include "sim/cluster/two_copy_segments.h"
 #include "sim/random_source.h"
 #include "sim/reporter.h"
 #include "sim/world/store_client.h"
@@ -25,7 +26,7 @@ constexpr Duration kStepTimeout = 500ms;
 constexpr Duration kStragglerDuration = 2s;
 constexpr Duration kWriteDelay = 3s;
 // Buckets fail for longer than this (S96).
-constexpr Duration kFallbackDelay = kStepTimeout / 5;
+constexpr Duration kQuorumTimeout = kStepTimeout / 5;
 
 class SlotScenario {
  public:
@@ -50,14 +51,14 @@ class SlotScenario {
     content_.reset();
     is_collected_ = false;
     cluster_.zonal_buckets().SetFaults({});
-    fallback_.is_allowed = random_.DrawBool(0.5);
-    ZonalLog first_life(store_.standard(), **store_.GetSet(1), log, fallback_);
-    ZonalLog second_life(store_.standard(), **store_.GetSet(1), log, fallback_);
+    has_two_copy_segments_ = random_.DrawBool(0.5);
+    ZonalLog first_life(store_.standard(), **store_.GetSet(1), log, kQuorumTimeout);
+    ZonalLog second_life(store_.standard(), **store_.GetSet(1), log, kQuorumTimeout);
     co_await Sleep(runtime_, 200ms);
     co_await RunStep(WriteSegment(first_life, "first"));
     const bool is_acknowledged = content_.has_value();
     for (int step = 0; step < kStepsPerSlot; ++step) {
-      switch (random_.DrawInteger(0, 5)) {
+      switch (random_.DrawInteger(0, 6)) {
         case 0:
           co_await RunStep(SealSlot(0));
           break;
@@ -68,6 +69,9 @@ class SlotScenario {
         case 3:
           co_await (is_acknowledged ? RaceWithCollector(first_life, second_life)
                                     : RunStep(ReadSlot()));
+          break;
+        case 4:
+          co_await RunStep(has_two_copy_segments_ ? ReadSlot() : CheckSlot(second_life));
           break;
         default:
           co_await RunStep(ReadSlot());
@@ -91,10 +95,17 @@ class SlotScenario {
   // kUnchecked needs an own head, and that of the scenario is foreign once the slot is collectable.
   Task<bool> WriteSegment(ZonalLog& life, std::string content) {
     const AttemptId id{{static_cast<uint8_t>(content.size())}};
-    const auto outcome = co_await life.WriteSegment(
-        Attempt::Create(slot_.ToKey(), {life.GetSegmentKind(), content}, id));
-    if (outcome == ZonalLog::WriteOutcome::kChecked ||
-        (outcome == ZonalLog::WriteOutcome::kUnchecked && !is_collected_)) {
+    ZonalLog::Outcome outcome = ZonalLog::Outcome::kEnded;
+    if (!has_two_copy_segments_) {
+      outcome = co_await life.WriteSegment(
+          Attempt::Create(slot_.ToKey(), {kAllCopiesSegmentKind, content}, id));
+    } else if (co_await WriteTwoCopySegment(
+                   **store_.GetSet(1),
+                   Attempt::Create(slot_.ToKey(), {ObjectKind::kSegment, content}, id))) {
+      outcome = ZonalLog::Outcome::kUnchecked;
+    }
+    if (outcome == ZonalLog::Outcome::kChecked ||
+        (outcome == ZonalLog::Outcome::kUnchecked && !is_collected_)) {
       RecordContent("a writer", content);
     }
     co_return true;
@@ -108,6 +119,18 @@ class SlotScenario {
     }
     reporter_.Check(object.code() != StatusCode::kMissingObject || !content_ || is_collected_,
                     "S50: {} was found empty after its content was reported", slot_.ToKey());
+    co_return true;
+  }
+
+  // The read proof of a restored writer.
+  Task<bool> CheckSlot(ZonalLog& life) {
+    const auto check = co_await life.CheckSlots({slot_.ToKey()}, GetDeadline());
+    const bool is_empty = check.ok() && check->copies.front().empty() &&
+                          (check->outcome == ZonalLog::Outcome::kChecked ||
+                           (check->outcome == ZonalLog::Outcome::kUnchecked && !is_collected_));
+    reporter_.Check(!is_empty || !content_,
+                    "S210: a read proof found {} empty after its content was reported",
+                    slot_.ToKey());
     co_return true;
   }
 
@@ -182,7 +205,7 @@ class SlotScenario {
   ZonalStore store_{client_.pool, CreateFactory()};
   ObjectId slot_ = ObjectId::ForSegment({}, 0);
   std::optional<std::string> content_;  // Empty for a seal.
-  ZonalLog::Fallback fallback_{.delay = kFallbackDelay};
+  bool has_two_copy_segments_ = false;
   bool is_collected_ = false;
   bool is_write_delayed_ = false;
   uint64_t delayed_write_count_ = 0;

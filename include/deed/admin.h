@@ -122,6 +122,10 @@ struct RepairOptions {
   // parts that it has removed are then copied into the namespace `.deed-lost`. Otherwise such a
   // repair fails with kPreconditionFailed, and discards no change.
   bool divides_transactions = false;
+  // States that no node of the pool is running or paused. `discards_lost` needs that to abandon
+  // zonal buckets of which it reaches none. If it is wrong, such a node may acknowledge commits
+  // that are lost.
+  bool are_nodes_stopped = false;
 };
 
 struct RepairAction {

@@ -108,10 +108,6 @@ struct NodeOptions {
   // Bound on the memory for the parts of the namespaces that the node leads or reads from the
   // store: the recent ones, and a cache of the others (docs/catalog.md). At least 16 KiB.
   uint64_t catalog_limit_bytes = uint64_t{256} << 20;
-  // If true, a zonal log acknowledges a segment once all three zonal buckets hold it, or one of
-  // them and the standard bucket. If false, two zonal buckets suffice. That is cheaper, and faster
-  // while one is down, but two faults can then lose commits. See docs/zonal-logs.md.
-  bool allows_zonal_fallback = true;
   // If true, another server confirms the node's commits and reads. If false, a second request to
   // the store does, which takes longer but tolerates more faults at once. See docs/protocol.md.
   bool uses_commit_witness = true;

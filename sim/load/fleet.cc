@@ -90,7 +90,6 @@ NodeConfig Fleet::CreateConfig(size_t index) {
   config.options.max_shard_count = parameters_.max_shard_count;
   config.options.split_load = parameters_.split_load;
   config.options.uses_commit_witness = parameters_.uses_commit_witness;
-  config.options.allows_zonal_fallback = parameters_.allows_zonal_fallback;
   config.options.pool_settings = parameters_.pool_settings;
   config.address = fmt::format("node{}:{}", index, ++servers_[index].start_count);
   if (parameters_.has_shared_links && GetNodesPerMachine() > 1) {

@@ -166,7 +166,6 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
                "A write takes effect just before its reply");
   app.add_flag("--zonal-logs", parameters.has_zonal_logs, "Logs are in three zonal buckets");
   app.add_flag("--commit-witness", parameters.uses_commit_witness, "See NodeOptions");
-  app.add_flag("--zonal-fallback", parameters.allows_zonal_fallback, "See NodeOptions");
   app.add_option("--zonal-flush-wait-ms", parameters.zonal_flush_wait_ms, "See LogOptions")
       ->check(CLI::Range(0, 10'000));
   add_seconds("--gc-interval", parameters.collector.interval, 1);

@@ -69,7 +69,6 @@ struct Parameters {
   double store_mib_per_second = 0;
   bool has_zonal_logs = false;
   bool uses_commit_witness = true;
-  bool allows_zonal_fallback = true;
   int zonal_flush_wait_ms = static_cast<int>(LogOptions().zonal_flush_wait / 1ms);
   CollectorOptions collector;
   PoolSettings pool_settings;

@@ -71,7 +71,6 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
   node.split_load = arguments.settings.split_load;
   node.join_delay = arguments.settings.join_delay;
   node.uses_commit_witness = arguments.settings.uses_commit_witness;
-  node.allows_zonal_fallback = arguments.settings.allows_zonal_fallback;
   node.slow_request_threshold = arguments.settings.slow_request_threshold;
   node.pool_settings = arguments.settings.pool;
   node.collector = arguments.settings.collector;

@@ -56,8 +56,6 @@ void NodeSettings::AddOptions(CLI::App& command) {
           ->capture_default_str(),
       AddSecondsOption(command, "--join-delay", join_delay,
                        "Time for which a split namespace must be quiet before it is joined"),
-      command.add_flag("--zonal-fallback", allows_zonal_fallback,
-                       "On by default; with =false, two lost zonal buckets can lose commits"),
       command.add_flag(
           "--commit-witness", uses_commit_witness,
           "On by default; with =false, each commit and read waits for a second request"),

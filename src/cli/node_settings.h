@@ -32,7 +32,6 @@ struct NodeSettings {
   uint32_t split_load = NodeOptions().split_load;
   std::chrono::milliseconds join_delay = NodeOptions().join_delay;
   bool uses_commit_witness = NodeOptions().uses_commit_witness;
-  bool allows_zonal_fallback = NodeOptions().allows_zonal_fallback;
   std::chrono::milliseconds slow_request_threshold = NodeOptions().slow_request_threshold;
   std::chrono::milliseconds shutdown_delay{0};
   std::vector<const CLI::Option*> options;

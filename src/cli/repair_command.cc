@@ -108,6 +108,10 @@ void AddRepairCommand(Program& program) {
       .add_flag("--divide-transactions", repair->divides_transactions,
                 "Also if a transaction then stays applied in only some shards or namespaces")
       ->needs("--discard-lost");
+  command
+      .add_flag("--nodes-stopped", repair->are_nodes_stopped,
+                "No node is running or paused, so three unreachable zonal buckets may be abandoned")
+      ->needs("--discard-lost");
 }
 
 }  // namespace deed

@@ -20,6 +20,8 @@ enum class Feature : uint16_t {
   kAllRegisters = 3,
   // The writer of a log reads its fence object, so a sealer must create that (S131).
   kFenceObject = 5,
+  // The writer of a zonal log reads only its mirrors, so a sealer must fence one (S213).
+  kMirrorCheck = 6,
 };
 
 // `version` may be that of an object, a process or a pool. A pool of version 1 or 2 stores 0.

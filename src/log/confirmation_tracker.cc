@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "base/errors.h"
 #include "log/commit_witness.h"
@@ -9,6 +10,7 @@
 namespace deed {
 
 void ConfirmationTracker::RecordObservation(StoreTime store_time_ms) {
+  has_new_observation_ = true;
   if (observations_.empty() || observations_.back().later_round < next_round()) {
     observations_.push_back({.later_round = next_round()});
   }
@@ -40,6 +42,12 @@ void ConfirmationTracker::AddConclusion(Conclusion conclusion,
   DEED_CHECK(conclusions.empty() || conclusions.back().value < conclusion.value);
   DEED_CHECK(conclusion.early_round > 0 && conclusion.early_round <= conclusion.later_round);
   conclusion.call = sent_call_ + 1;
+  if (has_mirrors_) {
+    if (std::exchange(has_new_observation_, false)) {
+      unchecked_round_ = next_round();
+    }
+    conclusion.later_round = conclusion.fence_round = unchecked_round_;
+  }
   required_fence_round_ = std::max(required_fence_round_, conclusion.fence_round);
   conclusions.push_back(conclusion);
 }
@@ -48,7 +56,8 @@ bool ConfirmationTracker::StartRound(bool has_new_segment, bool has_read, TimePo
   ++sent_round_;
   // A round without a new segment repeats a read that is slow or has failed.
   const bool reads_fence =
-      required_fence_round_ > (has_new_segment ? sent_fence_ : absent_fence_).number ||
+      required_fence_round_ >
+          (has_new_segment && !has_mirrors_ ? sent_fence_ : absent_fence_).number ||
       (uses_witness_ && (has_new_segment || has_read));
   if (reads_fence) {
     sent_fence_ = {sent_round_, now};
@@ -112,6 +121,10 @@ void ConfirmationTracker::Advance() {
 }
 
 bool ConfirmationTracker::IsConfirmed(const Conclusion& conclusion) const {
+  if (has_mirrors_) {
+    return HasLaterRead(conclusion) &&
+           open_head_.send_time + kMaxMirroredHeadAge >= conclusion.time;
+  }
   return HasLaterRead(conclusion) || IsWitnessed(conclusion);
 }
 

@@ -13,6 +13,9 @@
 // that its round or call, or an earlier one, would serve. So a busy log shares its requests, and a
 // slow one is overtaken by the next. A conclusion asks for its later read only when the witness is
 // late or cannot help.
+//
+// A zonal log has no witness. Its mirrors check most observations (S210), which are then not
+// recorded here, so a conclusion needs only the later read of the last recorded one.
 #pragma once
 
 #include <cstdint>
@@ -33,6 +36,13 @@ class ConfirmationTracker {
 
   // A conclusion asks for its later read once the witness has been silent for this long.
   static constexpr Duration kFallbackDelay = 10ms;
+
+  // With mirrors, a conclusion needs a read of the head of at most this age. That only bounds the
+  // time until the writer notices a replaced pool (S27), and exceeds the interval of its polls.
+  static constexpr Duration kMaxMirroredHeadAge = 700ms;
+
+  // Precedes all other calls for a zonal log.
+  void UseMirrors() { has_mirrors_ = true; }
 
   // Precedes the conclusions that rest on the observation.
   void RecordObservation(StoreTime store_time_ms);
@@ -124,6 +134,10 @@ class ConfirmationTracker {
   RoundMark open_head_;
   StoreTime head_store_time_ms_;               // Of `open_head_`.
   std::deque<ObservationGroup> observations_;  // Those that `open_head_` does not follow.
+
+  bool has_mirrors_ = false;
+  bool has_new_observation_ = false;  // Since the last conclusion.
+  RoundNumber unchecked_round_ = 0;   // The later read of all observations before that conclusion.
 
   bool uses_witness_ = false;
   CallNumber sent_call_ = 0;

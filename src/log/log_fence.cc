@@ -9,6 +9,7 @@
 #include "log/commit_witness.h"
 #include "log/log_evidence.h"
 #include "runtime/combinators.h"
+#include "zonal/zonal_store.h"
 
 namespace deed {
 namespace {
@@ -34,6 +35,7 @@ LogFence::LogFence(PoolAccess& pool, LogId log, TimePoint deadline)
 Task<Result<pb::Head>> LogFence::WriteHead() {
   const auto fence = [this](pb::Head& head) {
     StartRevocation(head);
+    StartMirrorFence(head);
     const bool is_open = head.state() == pb::Head::OPEN;
     head.set_state(pb::Head::FENCED);
     return is_open;
@@ -46,7 +48,20 @@ Task<Result<pb::Head>> LogFence::WriteHead() {
   if (!IsRevoked()) {
     tasks_.Spawn(OutlastWitness(*revocation_));
   }
+  if (mirror_fence_) {
+    DEED_CO_RETURN_IF_ERROR(co_await mirror_fence_->Take());
+  }
   co_return std::move(head.value);
+}
+
+// S213.
+void LogFence::StartMirrorFence(const pb::Head& head) {
+  ZonalStore* const zonal = GetZonalStore(pool_);
+  if (!mirror_fence_ && zonal != nullptr && GetZonalSetNumber(log_) != 0 &&
+      head.state() != pb::Head::RETIRED && !skips_revocation_ &&
+      pool_.guard->PoolHasFeature(Feature::kMirrorCheck)) {
+    mirror_fence_ = SpawnFuture(tasks_, zonal->FenceMirrors(log_, deadline_));
+  }
 }
 
 void LogFence::StartRevocation(const pb::Head& head) {

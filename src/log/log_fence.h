@@ -1,5 +1,5 @@
 // The first step of a sealer: it takes away all evidence by which the writer of a log could confirm
-// another segment or read (S7, S131, S202).
+// another segment or read (S7, S131, S202, S213).
 #pragma once
 
 #include <optional>
@@ -11,14 +11,14 @@
 
 namespace deed {
 
-// Fences the head, creates the fence object and revokes the token of the commit witness, all in
-// parallel. Destroying it cancels the steps that are still running.
+// Fences the head, creates the fence object, and revokes the token of the commit witness or fences
+// the zonal mirrors, all in parallel. Destroying it cancels the steps that are still running.
 class LogFence {
  public:
   // Starts the creation of the fence object.
   LogFence(PoolAccess& pool, LogId log, TimePoint deadline);
 
-  // For a sealer that is the writer itself, and has ended the log. It must precede WriteHead.
+  // For a writer that is known to have stopped, such as the sealer itself. Precedes WriteHead.
   void SkipRevocation() { skips_revocation_ = true; }
 
   // Moves the head to FENCED if it is open, and returns it. The other methods follow its success.
@@ -35,6 +35,7 @@ class LogFence {
 
  private:
   void StartRevocation(const pb::Head& head);
+  void StartMirrorFence(const pb::Head& head);
   Task<> RevokeToken(std::string address, Future<bool> revocation);
   Task<> OutlastWitness(Future<bool> revocation);
 
@@ -45,6 +46,7 @@ class LogFence {
   Future<Status> creation_;
   uint64_t revoked_token_ = 0;
   std::optional<Future<bool>> revocation_;  // Of `revoked_token_`; unset without a witness.
+  std::optional<Future<Status>> mirror_fence_;
   TaskScope tasks_{pool_.runtime};
 };
 

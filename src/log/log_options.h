@@ -60,9 +60,8 @@ struct LogOptions {
   Duration zonal_flush_wait = 90ms;
   Duration min_zonal_flush_interval = 3ms;
   Duration max_zonal_flush_interval = 25ms;
-  // See ZonalLog::Fallback and NodeOptions::allows_zonal_fallback.
-  bool allows_zonal_fallback = true;
-  Duration zonal_fallback_delay = 2s;
+  // A zonal log stops waiting for a bucket after this time, and uses the standard bucket (S96).
+  Duration zonal_quorum_timeout = 200ms;
   uint64_t pipeline_depth = kMaxPipelineDepth;
   // Back-pressure starts when the unproven segments hold this many bytes.
   size_t max_unproven_bytes = size_t{256} << 20;

@@ -99,11 +99,15 @@ TimePoint LogProver::GetReadRoundTime() const {
   return shares_round ? std::max(time, sharing_deadline) : time;
 }
 
+TimePoint LogProver::GetPollTime() const {
+  return last_head_read_time_ +
+         (IsWriterBusy() ? options_.busy_head_poll_interval : options_.idle_head_poll_interval);
+}
+
 // The result may also be the time at which a conclusion becomes due.
 TimePoint LogProver::GetNextRoundTime() const {
   const TimePoint now = pool_.runtime.GetTime();
-  TimePoint time = last_read_time_ + (IsWriterBusy() ? options_.busy_head_poll_interval
-                                                     : options_.idle_head_poll_interval);
+  TimePoint time = GetPollTime();
   for (const TimePoint fallback_time :
        {confirmations_.GetSegmentFallbackTime(), confirmations_.GetReadFallbackTime()}) {
     time = fallback_time > now ? std::min(time, fallback_time) : time;
@@ -126,10 +130,16 @@ Task<> LogProver::RunPoller() {
       continue;
     }
     co_await rounds_.Join(kMaxRoundsInFlight - 1);
-    // The segments and reads that arrive meanwhile share this round.
-    Permit permit = *co_await pool_.controller->reads().Acquire(Priority::kLog, kNoDeadline);
+    std::optional<Permit> permit;
+    // The mirrors replace the head in a round of a zonal log that only checks slots (S210).
+    if (writer_.zonal() == nullptr || confirmations_.HasNewConclusion() ||
+        pool_.runtime.GetTime() >= GetPollTime()) {
+      // The segments and reads that arrive meanwhile share this round.
+      permit = *co_await pool_.controller->reads().Acquire(Priority::kLog, kNoDeadline);
+      last_head_read_time_ = pool_.runtime.GetTime();
+      stall_start_time_ = stall_start_time_.value_or(last_head_read_time_);
+    }
     last_read_time_ = pool_.runtime.GetTime();
-    stall_start_time_ = stall_start_time_.value_or(last_read_time_);
     const bool serves_reads =
         !pool_.controller->reads().IsLimited() || last_read_time_ >= next_proof_time;
     const bool starts_proof = serves_reads && slots_.HasNewRead();
@@ -150,12 +160,27 @@ Task<> LogProver::RunPoller() {
   }
 }
 
-Task<> LogProver::RunRound(SlotTracker::Round round, Permit permit) {
+Task<> LogProver::RunRound(SlotTracker::Round round, std::optional<Permit> permit) {
   bool has_failed = false;
   TaskScope checks(pool_.runtime);
-  for (const uint64_t sequence : round.slots) {
-    checks.Spawn(CheckSlot(round.number, sequence, has_failed));
+  if (writer_.zonal() == nullptr) {
+    for (const uint64_t sequence : round.slots) {
+      checks.Spawn(CheckSlot(round.number, sequence, has_failed));
+    }
+  } else if (!round.slots.empty()) {
+    checks.Spawn(CheckZonalSlots(round, has_failed));
   }
+  if (permit) {
+    co_await ReadHead(round, *std::move(permit), checks);
+  }
+  co_await checks.Join();
+  slots_.EndRound(round, has_failed);
+  if (slots_.HasNewRead()) {
+    writer_.round_needed().NotifyAll();
+  }
+}
+
+Task<> LogProver::ReadHead(const SlotTracker::Round& round, Permit permit, TaskScope& checks) {
   if (IsWriterBusy()) {
     restores_.StartMembershipCheck();
   }
@@ -179,21 +204,13 @@ Task<> LogProver::RunRound(SlotTracker::Round round, Permit permit) {
     confirmations_.RecordOpenHead(round.number, round.send_time, *store_time_ms);
     writer_.Advance();
   }
-  co_await checks.Join();
-  slots_.EndRound(round, has_failed);
-  if (slots_.HasNewRead()) {
-    writer_.round_needed().NotifyAll();
-  }
 }
 
 Task<> LogProver::CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, bool& has_failed) {
   pool_.runtime.Count<"log.slot_checks">();
   const ObjectId slot = ObjectId::ForSegment(writer_.log(), sequence);
-  ZonalLog* const zonal = writer_.zonal();
-  const Result<GetReply> reply = co_await (
-      zonal != nullptr
-          ? zonal->CheckSlot(slot.ToKey(), pool_.runtime.GetTime() + OwnHead::kReadTimeout)
-          : head_.ReadTrailer(slot.ToKey(), pool_.controller->reads().Borrow(Priority::kLog)));
+  const Result<GetReply> reply =
+      co_await head_.ReadTrailer(slot.ToKey(), pool_.controller->reads().Borrow(Priority::kLog));
   if (reply.ok()) {
     writer_.ObserveSlot(sequence, *reply);
   } else if (reply.code() == StatusCode::kMissingObject) {
@@ -202,6 +219,33 @@ Task<> LogProver::CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, b
   } else {
     has_failed = true;
   }
+}
+
+Task<> LogProver::CheckZonalSlots(const SlotTracker::Round& round, bool& has_failed) {
+  pool_.runtime.Count<"log.slot_checks">(round.slots.size());
+  std::vector<std::string> keys;
+  keys.reserve(round.slots.size());
+  for (const uint64_t sequence : round.slots) {
+    keys.push_back(ObjectId::ForSegment(writer_.log(), sequence).ToKey());
+  }
+  const Result<ZonalLog::SlotCheck> check = co_await writer_.zonal()->CheckSlots(
+      std::move(keys), pool_.runtime.GetTime() + OwnHead::kReadTimeout);
+  if (!check.ok()) {
+    has_failed = true;
+    co_return;
+  }
+  if (check->outcome == ZonalLog::Outcome::kEnded) {
+    head_.EndLog();
+  } else if (check->outcome == ZonalLog::Outcome::kUnchecked) {
+    confirmations_.RecordObservation(/*store_time_ms=*/std::nullopt);
+  }
+  for (size_t index = 0; index < round.slots.size(); ++index) {
+    for (const GetReply& copy : check->copies[index]) {
+      writer_.ObserveSlot(round.slots[index], copy);  // A foreign object ends the log.
+    }
+    slots_.RecordZonalRead(round.number, round.slots[index], check->copies[index].empty());
+  }
+  writer_.Advance();
 }
 
 Task<> LogProver::CheckFence(const SlotTracker::Round& round) {

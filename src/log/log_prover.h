@@ -28,10 +28,14 @@ class LogProver {
   bool HasDueRead() const;
   bool IsSegmentRoundNeeded() const;
   TimePoint GetReadRoundTime() const;
+  TimePoint GetPollTime() const;
   TimePoint GetNextRoundTime() const;
   Task<> RunPoller();
-  Task<> RunRound(SlotTracker::Round round, Permit permit);
+  // Without `permit`, the round reads no head.
+  Task<> RunRound(SlotTracker::Round round, std::optional<Permit> permit);
+  Task<> ReadHead(const SlotTracker::Round& round, Permit permit, TaskScope& checks);
   Task<> CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, bool& has_failed);
+  Task<> CheckZonalSlots(const SlotTracker::Round& round, bool& has_failed);
   Task<> CheckFence(const SlotTracker::Round& round);
 
   PoolAccess& pool_;
@@ -43,6 +47,7 @@ class LogProver {
   ConfirmationTracker& confirmations_ = slots_.confirmations();
 
   TimePoint last_read_time_ = pool_.runtime.GetTime();
+  TimePoint last_head_read_time_ = last_read_time_;
   TimePoint last_segment_round_time_ = last_read_time_;
   // A token bucket: each round for reads adds GetReadRoundInterval, and the bucket is full again at
   // this time.

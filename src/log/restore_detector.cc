@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "attempt/store_controller.h"
+#include "zonal/zonal_log.h"
 
 namespace deed {
 namespace {
@@ -73,6 +74,14 @@ Task<Status> RestoreDetector::SampleSegments() {
 
 Task<> RestoreDetector::CheckExists(ObjectId object) {
   const bool is_segment = object.kind() == ObjectId::Kind::kSegment;
+  // A reader's request would also read the identity of each bucket, which all nodes share (S211).
+  if (ZonalLog* const zonal = writer_.zonal(); zonal != nullptr && is_segment) {
+    const Result<ZonalLog::SlotCheck> check = co_await zonal->CheckSlots(
+        {object.ToKey()}, pool_.runtime.GetTime() + OwnHead::kReadTimeout);
+    if (check.ok() && !check->copies.front().empty()) {
+      co_return;
+    }
+  }
   if ((co_await head_.ReadTrailer(object.ToKey())).code() == StatusCode::kMissingObject &&
       (co_await head_.Read()).ok() &&
       object.GetNumber() >=

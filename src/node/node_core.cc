@@ -113,7 +113,6 @@ NodeTuning ApplyOptionsToTuning(const NodeOptions& options, NodeTuning tuning) {
   catalog.max_resident_bytes =
       std::min<size_t>(catalog.max_resident_bytes, options.catalog_limit_bytes / 4);
   catalog.cache_bytes = std::min<size_t>(catalog.cache_bytes, options.catalog_limit_bytes / 4 * 3);
-  tuning.leader.log.allows_zonal_fallback = options.allows_zonal_fallback;
   tuning.leader.log.uses_commit_witness = options.uses_commit_witness;
   tuning.placement.max_state_bytes = options.buffer_limit_bytes / 2;
   return tuning;

@@ -1,5 +1,8 @@
 #include "zonal/zonal_bucket.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
 #include <utility>
 
 #include "attempt/reader.h"
@@ -36,7 +39,25 @@ ZonalBucket::ZonalBucket(Runtime& runtime, std::string name, std::unique_ptr<Obj
 }
 
 Task<Status> ZonalBucket::CheckIdentity(TimePoint deadline) {
-  DEED_CO_RETURN_IF_ERROR(loss_);
+  const uint64_t first_later_number = sent_check_number_ + 1;
+  const auto is_passed = [&] { return passed_check_number_ >= first_later_number; };
+  co_await check_ended_.WaitUntil([&] { return running_check_count_ == 0 || is_passed(); },
+                                  deadline);
+  if (!loss_.ok() || is_passed()) {
+    co_return loss_;
+  }
+  const uint64_t number = ++sent_check_number_;
+  ++running_check_count_;
+  const absl::Cleanup end_check = [this] {
+    --running_check_count_;
+    check_ended_.NotifyAll();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await ReadIdentity(deadline));
+  passed_check_number_ = std::max(passed_check_number_, number);
+  co_return Status();
+}
+
+Task<Status> ZonalBucket::ReadIdentity(TimePoint deadline) {
   GetRequest request{.key = kZonalIdentityKey, .range = ByteRange{.length = 1}};
   const Result<GetReply> reply = co_await ReadVerified(
       pool_, std::move(request), [](const GetReply&) { return Status(); }, deadline);

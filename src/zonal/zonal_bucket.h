@@ -45,8 +45,10 @@ class ZonalBucket {
   // For requests that outlive their caller.
   TaskScope& tasks() { return tasks_; }
 
-  // Fails with kCorrupt, from then on, if the bucket has lost its objects (S51).
+  // Fails with kCorrupt, from then on, if the bucket has lost its objects (S51). All nodes read the
+  // same key for that, so the calls that arrive during one read share the next.
   Task<Status> CheckIdentity(TimePoint deadline);
+  const Status& loss() const { return loss_; }  // That error, once a check has returned it.
 
   // Returns the result of `request`, provided that the bucket still had its objects then. Only a
   // check that is sent after the reply shows that, since any time may pass between two requests.
@@ -65,11 +67,17 @@ class ZonalBucket {
   void RecordAnswer() { silence_start_time_.reset(); }
 
  private:
+  Task<Status> ReadIdentity(TimePoint deadline);
+
   const std::string name_;
   const std::unique_ptr<ObjectStore> store_;
   PoolAccess pool_;
   PoolAccess cleanup_pool_{pool_.runtime, *store_, std::make_shared<PoolGuard>(), pool_.controller};
   Status loss_;
+  uint64_t sent_check_number_ = 0;
+  uint64_t passed_check_number_ = 0;
+  size_t running_check_count_ = 0;
+  Condition check_ended_;
   size_t straggler_count_ = 0;
   std::optional<TimePoint> silence_start_time_;
   TaskScope tasks_;

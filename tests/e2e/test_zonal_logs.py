@@ -13,10 +13,13 @@ def get_counter(node, name):
 
 
 def test_parts_survive_their_leader_and_one_bucket(start_cluster):
-    cluster = start_cluster(2, "--zonal-logs", "--zonal-fallback=false")
+    cluster = start_cluster(2, "--zonal-logs")
     first, second = cluster.nodes
     files = create_files()
-    cluster.set_faults(bucket=BUCKETS[0], error_before_apply=1)
+    first.publish("table", "earlier", files).expect(200)
+    # Only the zonal buckets get the next segments.
+    log_prefix = f"pool/logs/{first.get_status()['log_id']}/0"
+    cluster.set_faults(bucket="deed", key_prefix=log_prefix, error_before_apply=1)
     first.publish("table", "part", files).expect(200)
     assert get_counter(first, "zonal.quorum_segments") > 0
     assert get_counter(first, "store.zonal_sessions") == len(BUCKETS)

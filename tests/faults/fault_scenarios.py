@@ -305,13 +305,7 @@ def create_zonal_scenario(node_count: int, duration_s: float, seed: int) -> Scen
         has_healthy_nodes=False,
         actor_count=1,
         has_zonal_logs=True,
-        node_arguments=("--zonal-fallback=false",),
     )
-
-
-def create_zonal_fallback_scenario(node_count: int, duration_s: float, seed: int) -> Scenario:
-    scenario = create_zonal_scenario(node_count, duration_s, seed)
-    return dataclasses.replace(scenario, node_arguments=())
 
 
 SCENARIOS: dict[str, Callable[[int, float, int], Scenario]] = {
@@ -323,5 +317,4 @@ SCENARIOS: dict[str, Callable[[int, float, int], Scenario]] = {
     "shards": create_shard_scenario,
     "store": create_store_scenario,
     "zonal": create_zonal_scenario,
-    "zonal-fallback": create_zonal_fallback_scenario,
 }

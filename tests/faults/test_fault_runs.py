@@ -2,7 +2,6 @@
 
 import json
 
-import pytest
 from fault_run import run_scenario
 
 
@@ -35,13 +34,11 @@ def test_tables_keep_the_promises_while_they_are_split_and_joined(tmp_path):
         assert result["counters"][f"shard.{name}"] > 0, name
 
 
-@pytest.mark.parametrize("scenario_name", ["zonal", "zonal-fallback"])
-def test_zonal_logs_keep_the_promises_at_slots_with_one_reachable_copy(tmp_path, scenario_name):
-    result = run_scenario(scenario_name, tmp_path, "--nodes=6", "--duration=30")
+def test_zonal_logs_keep_the_promises_at_slots_with_one_reachable_copy(tmp_path):
+    result = run_scenario("zonal", tmp_path, "--nodes=6", "--duration=30")
     for name in ("quorum_segments", "disputed_reads", "missing_quorums", "deferred_cleanups"):
         assert result["counters"][f"zonal.{name}"] > 0, name
-    has_standard_segments = result["counters"].get("zonal.standard_segments", 0) > 0
-    assert has_standard_segments == (scenario_name == "zonal-fallback")
+    assert result["counters"]["zonal.standard_segments"] > 0
 
 
 def test_nodes_keep_the_promises_while_they_use_their_io_threads(tmp_path):

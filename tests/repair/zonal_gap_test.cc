@@ -1,5 +1,6 @@
 // Segments of a zonal log that all three buckets have lost (S30, S52).
 #include "log/log_tail.h"
+#include "sim/cluster/two_copy_segments.h"
 #include "tests/repair/repair_fixture.h"
 #include "zonal/zonal_bucket.h"
 
@@ -12,11 +13,11 @@ using ::testing::SizeIs;
 
 class ZonalGapTest : public ::testing::Test, public RepairCluster {
  protected:
-  explicit ZonalGapTest(bool allows_fallback = false) : writer_(StartWriter(allows_fallback)) {}
+  explicit ZonalGapTest(bool has_two_copy_segments = false)
+      : writer_(StartWriter()), has_two_copy_segments_(has_two_copy_segments) {}
 
-  sim::SimNode& StartWriter(bool allows_fallback) {
+  sim::SimNode& StartWriter() {
     cluster.EnableZonalLogs();
-    GetConfig().options.allows_zonal_fallback = allows_fallback;
     GetConfig().tuning.leader.adoption_checkpoint_delay = 60min;
     return cluster.StartNode("writer");
   }
@@ -33,6 +34,9 @@ class ZonalGapTest : public ::testing::Test, public RepairCluster {
   void CrashAndLoseSlots(uint64_t first_slot, uint64_t end_slot) {
     cluster.CrashNode(writer_);
     RunFor(1s);
+    if (has_two_copy_segments_) {
+      ConvertToTwoCopySegments(cluster, log_);
+    }
     for (uint64_t slot = first_slot; slot < end_slot; ++slot) {
       const std::string key = ObjectId::ForSegment(log_, slot).ToKey();
       bool has_copy = GetObjects().Delete(key).ok();
@@ -60,17 +64,12 @@ class ZonalGapTest : public ::testing::Test, public RepairCluster {
   }
 
   sim::SimNode& writer_;
+  const bool has_two_copy_segments_;
   const LogId log_ = GetLog(writer_);
   int next_slot_ = 0;
 };
 
-// Only a writer with the fallback continues while two mirrors reject its writes.
-class FallbackGapTest : public ZonalGapTest {
- protected:
-  FallbackGapTest() : ZonalGapTest(/*allows_fallback=*/true) {}
-};
-
-// The parameter allows the fallback.
+// The parameter is true for the segments of earlier releases, whose quorum is two buckets.
 class AnyQuorumGapTest : public ZonalGapTest, public ::testing::WithParamInterface<bool> {
  protected:
   AnyQuorumGapTest() : ZonalGapTest(GetParam()) {}
@@ -108,7 +107,7 @@ TEST_P(AnyQuorumGapTest, OneCurrentMirrorOfTwoReachableOnesShowsTheGap) {
             StatusCode::kCorrupt);
 }
 
-TEST_F(FallbackGapTest, RepairListsALostEndThatOnlyTheSlowestMirrorShows) {
+TEST_F(ZonalGapTest, RepairListsALostEndThatOnlyTheSlowestMirrorShows) {
   PublishParts(1);
   RejectMirrorWrites(0);
   RejectMirrorWrites(1);
@@ -121,7 +120,7 @@ TEST_F(FallbackGapTest, RepairListsALostEndThatOnlyTheSlowestMirrorShows) {
   EXPECT_THAT(Repair({.verify_data = true}).remaining_problems, IsEmpty());
 }
 
-TEST_F(FallbackGapTest, GapIsReportedAlthoughTheMirrorsRejectedWrites) {
+TEST_F(ZonalGapTest, GapIsReportedAlthoughTheMirrorsRejectedWrites) {
   PublishParts(1);
   for (size_t index = 0; index < kZonalBucketCount; ++index) {
     RejectMirrorWrites(index);

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """ZON1, SEC9: while one zonal bucket fails, a reader needs no write to the standard bucket.
 
-A server with zonal-fallback publishes parts while all buckets answer. Then the reads of one zonal
+A server publishes parts while all buckets answer. Then the reads of one zonal
 bucket fail, or with --slow they take 300 ms longer. `deed ls` and `deed cat` run with the reader's
 policy of docs/operations.md: a proxy answers each write to the standard bucket with 403, and
-forwards all requests to the zonal buckets. With --control, the server has no zonal-fallback.
+forwards all requests to the zonal buckets. With --control, no bucket fails.
 """
 
 import sys
@@ -23,7 +23,7 @@ class ReaderPolicyProxy(StoreProxy):
     def handle_exchange(self, method, target, headers, body):
         if method != "GET" and target.startswith("/deed/"):
             return 403, [], ACCESS_DENIED
-        if target.startswith(f"/{ZONAL_BUCKETS[2]}"):
+        if target.startswith(f"/{ZONAL_BUCKETS[2]}") and not IS_CONTROL:
             if not IS_SLOW:
                 return None
             time.sleep(0.3)
@@ -34,7 +34,7 @@ findings = []
 with LogDeployment() as deployment:
     deployment.start_node("creator")
     deployment.run_checked_command("zonal", "enable", *ZONAL_BUCKETS)
-    node = deployment.start_node("server", *["--zonal-fallback=false"] * IS_CONTROL)
+    node = deployment.start_node("server")
     for index in range(PART_COUNT):
         status, outcome = publish_part(node, "table", f"part_{index}", b"content")
         require_setup(status == 200, f"a publish got {status}: {outcome}")

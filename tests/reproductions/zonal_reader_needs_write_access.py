@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """SEC9: a read-only command needs no write access to the zonal buckets.
 
-A leader without zonal-fallback commits a part in the first and the third bucket, and is killed.
+A leader commits a part in the zonal buckets, and is killed before its copy in the standard bucket.
 `deed cat` reads it through a proxy that cannot reach the third bucket, and that answers each write
-with 403. With --control, the proxy forwards the writes to the zonal buckets.
+with 403. With --control, the proxy forwards the writes.
 """
 
 from _assumptions import StoreProxy
@@ -17,7 +17,7 @@ CONTENT = b"acknowledged content"
 
 class LeaderProxy(StoreProxy):
     def handle_exchange(self, method, target, headers, body):
-        if CONTENT in body and get_bucket(target) == ZONAL_BUCKETS[1]:
+        if CONTENT in body and get_bucket(target) not in ZONAL_BUCKETS:
             return None
         return self.forward_request(method, target, headers, body)
 
@@ -29,7 +29,7 @@ class ReaderProxy(StoreProxy):
         bucket = get_bucket(target)
         if bucket == ZONAL_BUCKETS[2]:
             return None
-        if method != "GET" and not (IS_CONTROL and bucket in ZONAL_BUCKETS):
+        if method != "GET" and not IS_CONTROL:
             self.denied_write_count += bucket in ZONAL_BUCKETS
             return 403, [], ACCESS_DENIED
         return self.forward_request(method, target, headers, body)
@@ -40,7 +40,7 @@ with LogDeployment() as deployment:
     deployment.run_checked_command("zonal", "enable", *ZONAL_BUCKETS)
     proxy = ReaderProxy(deployment.endpoint)
     deployment.endpoint = LeaderProxy(deployment.endpoint).url
-    leader = deployment.start_node("leader", "--no-gc", "--zonal-fallback=false")
+    leader = deployment.start_node("leader", "--no-gc")
     for name, content in (("first", b"data"), ("second", CONTENT)):
         require_setup(publish_part(leader, "table", name, content)[0] == 200, "a publish failed")
     kill_node(leader)
