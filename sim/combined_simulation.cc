@@ -13,6 +13,7 @@
 #include "sim/engine_scenario.h"
 #include "sim/fault_driver.h"
 #include "sim/idle_check.h"
+#include "sim/operation_id_scenario.h"
 #include "sim/pool_check.h"
 #include "sim/recovery_check.h"
 #include "sim/simulation.h"
@@ -32,13 +33,15 @@ struct WorkloadMix {
   bool has_transfers = false;
   bool has_drops = false;
   bool has_backups = false;
+  bool has_reused_ids = false;
 };
 
 WorkloadMix DrawWorkloadMix(uint64_t seed) {
   RandomSource random(SeededRandom(~seed, 63));
   WorkloadMix mix;
   while (!mix.has_engine && !mix.has_transfers && !mix.has_drops) {
-    mix = {random.DrawBool(0.5), random.DrawBool(0.5), random.DrawBool(0.5), random.DrawBool(0.3)};
+    mix = {random.DrawBool(0.5), random.DrawBool(0.5), random.DrawBool(0.5), random.DrawBool(0.3),
+           random.DrawBool(0.4)};
   }
   return mix;
 }
@@ -49,7 +52,7 @@ void AdaptSettings(const WorkloadMix& mix, Settings& settings) {
     settings.workload.mean_think_time *= kMinCombinedDuration / settings.duration;
   }
   settings.duration = std::clamp(settings.duration, kMinCombinedDuration, kMaxCombinedDuration);
-  if (mix.has_engine) {  // A wrong clock may extend a TTL by its error.
+  if (mix.has_engine || mix.has_transfers) {  // A wrong clock may extend a TTL by its error.
     settings.faults.max_clock_jump = std::min<Duration>(settings.faults.max_clock_jump, 10s);
   }
   // An erasure ends the views and the undo periods that the workloads rely on.
@@ -82,9 +85,9 @@ class CombinedSimulation {
         context_(seed, is_tracing, [&](Settings& settings) { AdaptSettings(mix_, settings); }) {}
 
   SeedResult Run() {
-    reporter_.Trace("{} engine={} transfers={} drops={} backups={}",
+    reporter_.Trace("{} engine={} transfers={} drops={} backups={} ids={}",
                     DescribeSettings(context_.settings), mix_.has_engine, mix_.has_transfers,
-                    mix_.has_drops, mix_.has_backups);
+                    mix_.has_drops, mix_.has_backups, mix_.has_reused_ids);
     std::vector<std::string> omitted_prefixes{std::string(kWorkloadPrefix), kDeletionNamespace,
                                               kBackupNamespace};
     if (mix_.has_drops) {
@@ -137,7 +140,8 @@ class CombinedSimulation {
          {std::pair(mix_.has_engine, &CreateEngineWorkload),
           std::pair(mix_.has_transfers, &CreateTransferWorkload),
           std::pair(mix_.has_drops, &CreateDropWorkload),
-          std::pair(mix_.has_backups, &CreatePoolBackupWorkload)}) {
+          std::pair(mix_.has_backups, &CreatePoolBackupWorkload),
+          std::pair(mix_.has_reused_ids, &CreateOperationIdWorkload)}) {
       if (is_drawn) {
         workloads_.emplace_back(create(environment))->CreateTables();
       }

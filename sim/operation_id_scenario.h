@@ -3,11 +3,15 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "sim/simulation.h"
+#include "sim/workload.h"
 
 namespace deed::sim {
 
 SeedResult RunOperationIdScenario(uint64_t seed, bool is_tracing);
+
+std::unique_ptr<Workload> CreateOperationIdWorkload(WorkloadEnvironment environment);
 
 }  // namespace deed::sim

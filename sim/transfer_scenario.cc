@@ -197,6 +197,8 @@ class TransferWorkload final : public Workload {
       node.tasks().Spawn(RemoveRow(node, DrawNamespace()));
     } else if (percent < 77) {
       node.tasks().Spawn(DropScratchParts(node, DrawNamespace()));
+    } else if (percent >= 92 && has_all_faults_) {
+      node.tasks().Spawn(PutExpiringPart(node, DrawNamespace()));
     } else if (percent < 82) {
       node.tasks().Spawn(ReadView(node, DrawNamespace()));
     } else if (percent < 87) {
@@ -264,6 +266,15 @@ class TransferWorkload final : public Workload {
     if (outcome.ok() && outcome->kind == OutcomeKind::kCommitted) {
       oracle_.ConfirmRemoval(part.name);
     }
+  }
+
+  // The idle phase checks that it expires, in whichever namespace its table is by then.
+  Task<> PutExpiringPart(SimNode& node, std::string namespace_name) {
+    const Put put{.namespace_name = std::move(namespace_name),
+                  .name = fmt::format("{}ttl{}", kScratchPrefix, ++row_count_),
+                  .is_empty = true,
+                  .ttl = random_.DrawMilliseconds(100ms, 20s)};
+    std::ignore = co_await node.core().Commit({{put}, {}, 10s});
   }
 
   // The drop may be deferred, and a transfer then waits for its purge.
