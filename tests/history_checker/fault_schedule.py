@@ -304,9 +304,11 @@ class FaultSchedule:
     async def inject_power_loss(self, index, duration_s):
         """Kills a node so that its peers receive no FIN or RST on their connections to it."""
         rules = self.format_connection_cuts(index, DIRECTIONS)
-        await asyncio.gather(
-            self.apply_packet_rules(rules, duration_s * 2), self.kill_nodes([index], duration_s)
-        )
+        cuts = asyncio.create_task(self.apply_packet_rules(rules, duration_s * 2))
+        with self.reserve_nodes([index]):  # Before any other fault can select the node.
+            await asyncio.sleep(0)
+            await self.cluster.restart_node(index, signal.SIGKILL, duration_s / 3)
+        await cuts
 
     async def inject_peer_loss(self, index, duration_s):
         match = f"tcp dport {PEER_PORT}-{PEER_PORT + 99} numgen random mod 100 < 3"

@@ -180,6 +180,8 @@ class IdRace:
             elif key in versions:
                 removal = {"type": "remove", "namespace": namespace, "name": name}
                 record = await commit_mutations(self.recorder, [removal])
+                while record["outcome"]["reason"] == "aborted":  # By its own client.
+                    record = await commit_mutations(self.recorder, [removal])
                 if record["outcome"]["outcome"] == "committed":
                     record["removed"] = [(*key, versions[key])]
 
