@@ -839,6 +839,7 @@ components:
         namespace: {type: string}
         attributes: {$ref: '#/components/schemas/Attributes'}
         max_shards: {type: integer, format: int64}
+        undo_period_ms: {type: integer, format: int64}
         shard_key_delimiter: {type: string}
     PartSelector:
       type: object
@@ -1174,6 +1175,7 @@ components:
         namespace: {type: string}
         attributes: {$ref: '#/components/schemas/Attributes'}
         max_shards: {type: integer, format: int64}
+        undo_period_ms: {type: integer, format: int64}
         shard_key_delimiter: {type: string}
         if_version: {type: string}
         overwrite: {type: boolean}

@@ -215,6 +215,7 @@ The check runs the named test for these, and reports them apart from the simulat
 | It needs a decided transfer whose intent outlasts all five tries of a trace. | `trace_ignores_decided_transfer` |
 | They need an erasure that is killed, misses a leader, or scans more ranges than it can keep. | `erasure_ends_later_views`, `erasure_ends_inherited_view`, `erasure_trusts_any_checksum` |
 | They need concurrent restores into one target, or a rare order of the calls for views and properties. | `restore_ignores_its_guard`, `undo_ignores_its_guards`, `restore_checks_its_target_once`, `undo_ignores_restore_history`, `restore_ignores_new_properties`, `view_at_invalid_cut`, `revision_gets_later_properties`, `expiry_uses_stale_entry` |
+| The nodes of a seed share one configuration, and the oracles know only its periods. | `leader_applies_own_periods`, `shorter_retention_is_retroactive` |
 | All simulated nodes share one schema, so none sends an unknown field. | `unknown_fields_ignored` |
 | It needs a slow clock at a commit and a takeover before that part's timer ends, which few seeds combine. | `ttl_counts_from_commit_time` |
 | They need two wrong clocks or a stopped wall clock beside a split or a restore, which no scenario combines. | `move_leaves_commit_time_behind`, `position_time_from_one_clock` |

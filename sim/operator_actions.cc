@@ -82,8 +82,20 @@ Task<> InterruptCollector(Context& context, SimNode& node) {
   }
   context.may_collector_be_paused = true;
   std::ignore = co_await PauseCollector(node.pool(), context.GetTime() + 5s);
+  // S251: the objects that are condemned by now keep the longer period.
+  const NodeOptions& options = node.config().options;
+  const auto set_retention = [&](std::chrono::milliseconds retention) {
+    return ChangeSettings(node.pool(), options.pool_settings.member_shard_count,
+                          {.retention = retention}, context.GetTime() + 5s);
+  };
+  TaskScope changes(node.runtime());
+  const auto longer =
+      SpawnFuture(changes, set_retention(options.collector.retention +
+                                         std::chrono::floor<std::chrono::milliseconds>(duration)));
   co_await Sleep(node.runtime(), duration);
   std::ignore = co_await ResumeCollector(node.pool(), context.GetTime() + 5s);
+  std::ignore = co_await longer.Take();
+  std::ignore = co_await set_retention(options.collector.retention);
 }
 
 }  // namespace deed::sim

@@ -25,6 +25,12 @@ void ParseValue(const Value& value, std::chrono::milliseconds* duration) {
   }
 }
 
+bool HasOption(const AttachOptions& options, const std::string& name) {
+  return std::ranges::any_of(options.options, [&](const auto& option) {
+    return StringUtil::CIEquals(option.first, name);
+  });
+}
+
 }  // namespace
 
 AttachSettings ParseAttachOptions(ClientContext& context, const std::string& pool_url,
@@ -35,6 +41,7 @@ AttachSettings ParseAttachOptions(ClientContext& context, const std::string& poo
   // A server takes over from every process with its id, so the default must be unique.
   node.server_id = "duckdb-" + UUID::ToString(UUID::GenerateRandomUUID());
   node.upgrades_pool = false;  // An upgrade stops all older processes of the pool.
+  node.creates_missing_pool = false;
   bool is_transient = false;
   using Field = std::variant<std::string*, bool*, uint64_t*, std::chrono::milliseconds*>;
   const std::map<std::string, Field> fields = {
@@ -81,18 +88,14 @@ AttachSettings ParseAttachOptions(ClientContext& context, const std::string& poo
   if (is_transient) {
     node.mode = deed::NodeMode::kTransient;
   }
+  node.yields_to_servers = !HasOption(options, "transient");
   if (options.access_mode == AccessMode::READ_ONLY) {
     node.mode = deed::NodeMode::kReadOnly;
     settings.merges_in_background = false;
   }
-  const bool sets_retention = std::ranges::any_of(options.options, [](const auto& option) {
-    return StringUtil::CIEquals(option.first, "gc_retention");
-  });
-  if (sets_retention && node.mode != deed::NodeMode::kServer) {
+  if (node.mode == deed::NodeMode::kReadOnly && HasOption(options, "gc_retention")) {
     throw BinderException(
-        "The option \"gc_retention\" has no effect with READ_ONLY or TRANSIENT. Set it on a "
-        "server, "
-        "or on a process without these options.");
+        "The option \"gc_retention\" has no effect with READ_ONLY. Use `deed settings set`.");
   }
   return settings;
 }

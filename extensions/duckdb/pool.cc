@@ -25,6 +25,18 @@ std::future<deed::Result<T>> StartCall(const auto& start_call) {
   return future;
 }
 
+std::unique_ptr<deed::Node> OpenNode(const deed::NodeOptions& options) {
+  auto node = deed::Node::Open(options);
+  if (node.code() == deed::StatusCode::kMisconfigured &&
+      node.status().message().starts_with("the pool does not exist")) {
+    throw IOException(
+        "deed_misconfigured: the pool does not exist; correct the URL \"%s\", or create the pool "
+        "with the option CREATE_POOL and without READ_ONLY",
+        options.store.pool_url);
+  }
+  return GetValueOrThrow(std::move(node));
+}
+
 }  // namespace
 
 std::string GetNamespaceName(const std::string& table_name) {
@@ -54,7 +66,7 @@ void CheckStatus(const deed::Status& status) {
 }
 
 Pool::Pool(const deed::NodeOptions& options, std::chrono::milliseconds timeout)
-    : node_(GetValueOrThrow(deed::Node::Open(options))), timeout_(timeout) {}
+    : node_(OpenNode(options)), timeout_(timeout) {}
 
 std::map<std::string, Pool::TableResult> Pool::ReadTables(
     ClientContext& context, const std::set<std::string>& namespace_names) {

@@ -136,8 +136,10 @@ SqlTransaction::TableState& SqlTransaction::CreateNamespace(TableDefinition defi
         !GetValueOrThrow(pool_.node().ListParts(namespace_name, {.limit = 1}, pool_.timeout()))
              .parts.empty();
     if (has_parts && !pool_.ReadTable(client_, namespace_name)) {
-      throw CatalogException("The namespace \"%s\" has parts that belong to no table",
-                             namespace_name);
+      throw CatalogException(
+          "The namespace \"%s\" has parts that belong to no table. `deed drop` "
+          "removes them.",
+          namespace_name);
     }
   }
   mutations_.emplace_back(

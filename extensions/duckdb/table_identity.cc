@@ -106,6 +106,12 @@ void CheckIdentity(const std::vector<deed::PartInfo>& listing, const TableDefini
     }
   }
   for (const deed::PartInfo& part : listing) {
+    if (part.name.starts_with(kDataPartPrefix) && GetAttribute(part, kRowCountAttribute).empty()) {
+      throw IOException(
+          "deed_precondition_failed: table \"%s\" has the part \"%s\", which SQL has not written. "
+          "Remove it with `deed rm`, or run DROP TABLE.",
+          definition.name, part.name);
+    }
     // The parts of version 0.5 lack this attribute, and belong to no table of a later version.
     const std::string table_id = GetAttribute(part, kTableIdAttribute);
     if (table_id.empty() ? definition.created_column_count && part.name.starts_with(kDataPartPrefix)

@@ -151,7 +151,7 @@ struct RepairReport {
 Result<RepairReport> RepairPool(const NodeOptions& node_options, const RepairOptions& options);
 
 struct EraseRequest {
-  // Replaces the servers' retention period in this run, so running queries of replaced versions may
+  // Replaces the pool's retention period in this run, so running queries of replaced versions may
   // fail with kExpired. If unset, the run waits for that period.
   std::optional<std::chrono::milliseconds> retention = std::chrono::milliseconds(0);
   std::chrono::milliseconds timeout = std::chrono::hours(1);  // Bounds the whole run.
@@ -172,7 +172,7 @@ struct CollectRequest {
   bool is_dry_run = false;
   // The run ends earlier if a round leaves nothing to do.
   int max_round_count = 8;
-  // Replaces the servers' retention period in this run, so running queries may fail with kExpired.
+  // Replaces the pool's retention period in this run, so running queries may fail with kExpired.
   std::optional<std::chrono::milliseconds> retention = {};
   // Bounds the whole run. Each round waits until every node has seen it.
   std::chrono::milliseconds timeout = std::chrono::minutes(10);
@@ -191,6 +191,19 @@ struct CollectorRunReport {
   // Only for an erasure: what EraseRequest::keeps_uploads has kept.
   uint64_t staged_chunk_count = 0;
   uint64_t multipart_upload_count = 0;
+};
+
+struct StoredSettings {
+  PoolSettings fixed;
+  std::chrono::milliseconds retention{};  // These two are as in CollectorOptions.
+  std::chrono::milliseconds undo_period{};
+  // A longer retention period that still applies to the garbage from before a change, or zero.
+  std::chrono::milliseconds earlier_retention{};
+};
+
+struct SettingsChange {
+  std::optional<std::chrono::milliseconds> retention = {};
+  std::optional<std::chrono::milliseconds> undo_period = {};
 };
 
 // All methods block and are thread-safe. All are safe while nodes serve traffic.
@@ -233,6 +246,11 @@ class Admin {
   // Stops the deletions in a bucket that is lost for good, so that EraseGarbage can succeed.
   virtual Status ForgetZonalBucket(const std::string& bucket_name) = 0;
   virtual Result<ZonalStatus> GetZonalStatus() = 0;
+
+  virtual Result<StoredSettings> GetSettings() = 0;
+  // Returns once the nodes have had time to read the new values, which takes up to 10 s. A shorter
+  // period affects neither earlier drops nor the objects that the collector has condemned.
+  virtual Status ChangeSettings(const SettingsChange& change) = 0;
 
   // Replaces the key with which the nodes authenticate each other. A node adopts the new one at its
   // next failed handshake, or else within 90 s, and then closes its connections to other nodes.

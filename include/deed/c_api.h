@@ -61,6 +61,7 @@ struct DeedProperties {
   struct DeedAttributes attributes;
   uint32_t max_shard_count;
   const char* shard_key_delimiter;
+  uint64_t undo_period_ms;
 };
 
 // It is an error to set a field that the C++ structure of the type lacks.

@@ -18,6 +18,7 @@ inline constexpr size_t kMaxAttributeBytes = size_t{16} << 10;
 inline constexpr size_t kMaxPropertyBytes = size_t{256} << 10;
 inline constexpr size_t kMaxShardKeyDelimiterBytes = 8;
 inline constexpr uint64_t kMaxTtlMs = uint64_t{3650} * 86'400'000;
+inline constexpr uint64_t kMaxPeriodMs = kMaxTtlMs;  // Of a retention period or an undo period.
 inline constexpr uint64_t kMaxSequence = uint64_t{1} << 60;  // Of a Put or a Clone.
 inline constexpr size_t kMaxFilesPerPart = 100'000;
 inline constexpr uint64_t kMaxPartBytes = uint64_t{5} << 40;

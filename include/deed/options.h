@@ -47,14 +47,16 @@ struct CollectorOptions {
   bool is_enabled = true;
   // Time between the starts of two rounds. A value below 100 ms is raised to 100 ms.
   std::chrono::milliseconds interval = std::chrono::seconds(30);
-  // Time for which a replaced version stays readable; at most 3,650 days.
+  // Time for which a replaced version stays readable; at most 3,650 days. This and `undo_period`
+  // are only the initial values of a pool, which Admin::ChangeSettings changes. Node::Open fails
+  // with kMisconfigured if the pool was configured with a shorter one. See docs/configuration.md.
   std::chrono::milliseconds retention = std::chrono::minutes(8);
   // The longest time for which this node's parts keep removed bytes and names in an object that
   // they share with them. A live small part is copied at most once per period for this. A value
   // below `interval` is raised to it.
   std::chrono::milliseconds erasure_period = std::chrono::hours(24);
-  // Time for which the parts of a drop that this node executes as a leader stay stored, so that
-  // Node::Restore can bring them back; at most 3,650 days. Zero makes every drop permanent.
+  // Time for which the parts of a drop stay stored, so that Node::Restore can bring them back; at
+  // most 3,650 days. With zero, a drop is permanent unless its namespace has its own period.
   std::chrono::milliseconds undo_period = std::chrono::hours(24);
 };
 
@@ -123,6 +125,10 @@ struct NodeOptions {
   // catalog limits that has its default value. Default: half of the limit of the process's cgroup,
   // and at most 2 GiB, at which those three have their defaults.
   uint64_t memory_limit_bytes = 0;
+  // For a process that needs no other server, but should not take over their namespaces. In kServer
+  // mode, it opens as kTransient if a server without this option runs. It provides the pool's
+  // initial periods only if it creates the pool.
+  bool yields_to_servers = false;
 };
 
 }  // namespace deed

@@ -1,6 +1,7 @@
 // The versioned properties of a namespace.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <string>
 
@@ -15,10 +16,13 @@ struct NamespaceProperties {
   // The shard key of a name is its prefix up to and including the first delimiter, or else the
   // whole name. The names of one key are in one shard. At most kMaxShardKeyDelimiterBytes.
   std::string shard_key_delimiter = {};
+  // The undo period of this namespace's drops, if it is longer than the pool's. At most
+  // kMaxPeriodMs.
+  std::chrono::milliseconds undo_period = {};
 
   friend bool operator==(const NamespaceProperties& a, const NamespaceProperties& b) {
     return a.attributes == b.attributes && a.max_shard_count == b.max_shard_count &&
-           a.shard_key_delimiter == b.shard_key_delimiter;
+           a.shard_key_delimiter == b.shard_key_delimiter && a.undo_period == b.undo_period;
   }
   friend bool operator!=(const NamespaceProperties& a, const NamespaceProperties& b) {
     return !(a == b);

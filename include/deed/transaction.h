@@ -105,7 +105,7 @@ struct Concatenate {
 };
 
 // Removes every part of a namespace whose name starts with `prefix`. Unless `is_permanent` is set,
-// the parts stay stored for CollectorOptions::undo_period, and Node::Restore can bring them back.
+// the parts stay stored for the undo period, and Node::Restore can bring them back.
 struct Drop {
   std::string namespace_name;
   std::string prefix = {};
@@ -217,6 +217,8 @@ enum class Reason {
   kStoreError,    // The store denies access or holds an unreadable object; see the message.
   // A further reason of kRefused: the shard key's delimiter cannot change in a split namespace.
   kDelimiterInUse,
+  kMemoryLimit,  // Refused: the manifests exceed the memory limit of the leader.
+  kReadOnly,     // Refused: the S3 gateway cannot change a table of the DuckDB extension.
 };
 
 // Return snake_case names, such as "committed" and "already_exists".

@@ -27,9 +27,9 @@ struct CopiedPart {
   uint64_t manifest_bytes = 0;
 };
 
-// The manifests of stored parts are valid, so this reason stands for the leader's memory limit.
+// The manifests of stored parts are valid, so the second reason stands for their total size.
 bool NeedsTooMuchMemory(const Outcome& outcome) {
-  return outcome.reason == Reason::kInvalidManifest;
+  return outcome.reason == Reason::kMemoryLimit || outcome.reason == Reason::kInvalidManifest;
 }
 
 // The leader of the table's first shard then joins it. A deleted table has that limit already.

@@ -40,6 +40,10 @@ std::string_view GetReasonName(Reason reason) {
       return "store_error";
     case Reason::kDelimiterInUse:
       return "delimiter_in_use";
+    case Reason::kMemoryLimit:
+      return "memory_limit";
+    case Reason::kReadOnly:
+      return "read_only";
   }
   return "unknown";
 }

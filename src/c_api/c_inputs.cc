@@ -92,7 +92,8 @@ Result<Mutation> ExtractMutation(DeedMutation& input) {
     return Mutation(
         SetProperties{namespace_name,
                       {ConvertAttributes(&properties->attributes), properties->max_shard_count,
-                       ConvertString(properties->shard_key_delimiter)},
+                       ConvertString(properties->shard_key_delimiter),
+                       std::chrono::milliseconds(properties->undo_period_ms)},
                       take_condition(),
                       take(input.overwrite)});
   }

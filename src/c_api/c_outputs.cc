@@ -116,7 +116,8 @@ DeedChangePage CreateOutput(const ChangePage& page, OutputOwner& owner) {
 DeedProperties CreateOutput(const VersionedProperties& versioned, OutputOwner& owner) {
   const NamespaceProperties& properties = versioned.properties;
   return {versioned.version.c_str(), CreateAttributes(properties.attributes, owner),
-          properties.max_shard_count, properties.shard_key_delimiter.c_str()};
+          properties.max_shard_count, properties.shard_key_delimiter.c_str(),
+          static_cast<uint64_t>(properties.undo_period.count())};
 }
 
 DeedView CreateOutput(const View& view, OutputOwner& /*owner*/) {

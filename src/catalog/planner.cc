@@ -24,6 +24,7 @@
 #include "catalog/used_names.h"
 #include "catalog/work_budget.h"
 #include "deed/limits.h"
+#include "format/principal.h"
 #include "format/shard_name.h"
 #include "format/wire.h"
 
@@ -65,7 +66,7 @@ std::string EncodeClonedAttributes(const pb::Mutation& clone, const PartFields& 
 }
 
 Refusal RefuseForMemory() {
-  return {pb::Receipt::INVALID_MANIFEST,
+  return {pb::Receipt::MEMORY_LIMIT,
           "the manifests need more memory than the memory-limit of the leader permits; raise that "
           "limit, divide the transaction, or replace its snapshot with a restore"};
 }
@@ -197,6 +198,9 @@ class Planner {
         target != drafts_.end()) {
       target->second.KeepSequence(operation_.drop_fence().max_copied_sequence());
     }
+    if (MaybeRefusal refusal = CheckGatewayOperation()) {
+      return refusal;
+    }
     work_.SpendOnParts(operation_.mutations_size());
     for (int index = 0; index < operation_.mutations_size() && !work_.IsExceeded(); ++index) {
       MaybeRefusal refusal = ApplyMutation(index);
@@ -207,6 +211,22 @@ class Planner {
       }
     }
     UpdateDeletionMarkers();
+    return std::nullopt;
+  }
+
+  MaybeRefusal CheckGatewayOperation() const {
+    if (!operation_.principal().starts_with(kGatewayPrincipalPrefix)) {
+      return std::nullopt;
+    }
+    for (const pb::Mutation& mutation : operation_.mutations()) {
+      // The gateway moves parts only out of its own namespaces.
+      const std::string& name = mutation.target_namespace().empty() ? mutation.source_namespace()
+                                                                    : mutation.target_namespace();
+      if (MaybeRefusal refusal = CheckGatewayMayChange(name, drafts_.at(name));
+          refusal && mutation.type() != pb::Mutation::REQUIRE) {
+        return refusal;
+      }
+    }
     return std::nullopt;
   }
 
@@ -389,7 +409,7 @@ class Planner {
         input_.max_resolved_bytes) {
       return std::nullopt;
     }
-    return Refusal{pb::Receipt::INVALID_MANIFEST,
+    return Refusal{pb::Receipt::MEMORY_LIMIT,
                    fmt::format("a resolve of the new part, which has {} files, needs more than the "
                                "{} bytes that the memory-limit of its leader permits",
                                files->files_size(), input_.max_resolved_bytes)};

@@ -1,5 +1,6 @@
 #include "catalog/properties.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "catalog/internal_parts.h"
@@ -11,6 +12,12 @@ namespace {
 // Receipts store it, so a change needs one of DescribesDeletedNamespace too.
 constexpr std::string_view kDeletedNamespaceText =
     "is deleted; setting its properties creates it again";
+
+// The DuckDB extension stores the definition of a table in this attribute.
+bool IsSqlTable(const pb::Properties& stored) {
+  return stored.is_sql_table() ||
+         std::ranges::count(stored.attributes(), "duckdb_table", &pb::Attribute::key) > 0;
+}
 
 bool HasProperties(const pb::Properties& stored) {
   return stored.has_version() && !stored.is_deleted();
@@ -90,6 +97,7 @@ pb::Properties EncodeProperties(const NamespaceProperties& properties) {
   }
   stored.set_max_shard_count(properties.max_shard_count);
   stored.set_shard_key_delimiter(properties.shard_key_delimiter);
+  stored.set_undo_period_ms(properties.undo_period.count());
   return stored;
 }
 
@@ -98,7 +106,10 @@ std::optional<VersionedProperties> DecodeProperties(const pb::Properties& stored
     return std::nullopt;
   }
   VersionedProperties decoded{FormatVersion(stored.version()),
-                              {{}, stored.max_shard_count(), stored.shard_key_delimiter()}};
+                              {{},
+                               stored.max_shard_count(),
+                               stored.shard_key_delimiter(),
+                               std::chrono::milliseconds(stored.undo_period_ms())}};
   for (const pb::Attribute& attribute : stored.attributes()) {
     decoded.properties.attributes.emplace(attribute.key(), attribute.value());
   }
@@ -126,6 +137,8 @@ pb::Properties SummarizeProperties(const pb::Properties& stored) {
   }
   summary.set_max_shard_count(stored.max_shard_count());
   summary.set_shard_key_delimiter(stored.shard_key_delimiter());
+  summary.set_undo_period_ms(stored.undo_period_ms());
+  summary.set_is_sql_table(IsSqlTable(stored));
   *summary.mutable_former_names() = stored.former_names();
   summary.set_is_deleted(stored.is_deleted());
   summary.set_change_count(stored.change_count());
@@ -197,6 +210,16 @@ MaybeRefusal ApplyTransfer(const pb::Operation& operation, int mutation_index, D
 Refusal RefuseAbsentNamespace(const std::string& namespace_name) {
   return {pb::Receipt::NOT_FOUND,
           fmt::format("namespace {} was never written, or is deleted", QuoteText(namespace_name))};
+}
+
+MaybeRefusal CheckGatewayMayChange(const std::string& namespace_name, const Draft& draft) {
+  if (!IsSqlTable(draft.properties())) {
+    return std::nullopt;
+  }
+  return Refusal{pb::Receipt::READ_ONLY,
+                 fmt::format("namespace {} is a DuckDB table, which the gateway can only read; "
+                             "change it with SQL",
+                             QuoteText(namespace_name))};
 }
 
 MaybeRefusal CheckNotDeleted(const std::string& namespace_name, const Draft& draft) {

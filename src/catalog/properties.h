@@ -51,4 +51,7 @@ Refusal RefuseAbsentNamespace(const std::string& namespace_name);
 // Refuses to bind a name in a deleted namespace.
 MaybeRefusal CheckNotDeleted(const std::string& namespace_name, const Draft& draft);
 
+// An object that SQL has not written would make a table of the DuckDB extension unreadable.
+MaybeRefusal CheckGatewayMayChange(const std::string& namespace_name, const Draft& draft);
+
 }  // namespace deed

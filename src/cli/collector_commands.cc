@@ -142,7 +142,7 @@ void AddCollectorCommands(Program& program) {
       ->capture_default_str();
   arguments->retention_option =
       AddSecondsOption(run, "--retention", arguments->retention,
-                       "Replaces the servers' retention period, so running queries may fail")
+                       "Replaces the pool's retention period, so running queries may fail")
           ->default_str("");
   AddSecondsOption(run, "--max-duration", arguments->request.timeout, "Bound on the whole run",
                    kMinTimeout);
@@ -152,7 +152,7 @@ void AddCollectorCommands(Program& program) {
       "erase", "Erase the bytes and manifests of all removed parts now",
       [request](const CommonOptions& options) { return EraseGarbage(options, *request); }, &group);
   AddSecondsOption(erase, "--retention", *request->retention,
-                   "Replaces the servers' retention period, so running queries may fail");
+                   "Replaces the pool's retention period, so running queries may fail");
   AddSecondsOption(erase, "--max-duration", request->timeout, "Bound on the whole run",
                    kMinTimeout);
   erase.add_flag("--end-undo", request->ends_undo, "End the undo of all drops in the pool");

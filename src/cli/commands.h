@@ -20,6 +20,7 @@ void AddExportCommand(Program& program);
 void AddStatusCommands(Program& program);
 void AddTopCommand(Program& program);
 void AddCollectorCommands(Program& program);
+void AddSettingsCommands(Program& program);
 void AddZonalCommands(Program& program);
 void AddFsckCommands(Program& program);
 void AddRepairCommand(Program& program);

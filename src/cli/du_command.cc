@@ -86,14 +86,22 @@ Status MeasureNamespaces(const CommonOptions& options, Client& client, std::vect
   return {};
 }
 
-// The collector's totals are as of its newest round, so they lag behind `live_bytes`.
+// The collector's totals are as of its newest round, so they lag behind `live_bytes`. A field is
+// null if that round has evidently not counted its bytes.
 Json DescribePool(const Json& collector, uint64_t live_bytes) {
-  const auto referenced_bytes = collector.value("logical_bytes", uint64_t{0});
+  const auto get_total = [&](const char* key) { return collector.value(key, uint64_t{0}); };
+  const uint64_t referenced_bytes = get_total("logical_bytes");
+  const bool is_counted =
+      get_total("committed_round") > 0 && (referenced_bytes > 0 || live_bytes == 0);
+  const auto if_counted = [](bool condition, uint64_t bytes) {
+    return condition ? Json(bytes) : Json();
+  };
   return {{"live_bytes", live_bytes},
-          {"retained_bytes", referenced_bytes - std::min(referenced_bytes, live_bytes)},
-          {"reclaimable_bytes", collector.value("reclaimable_bytes", uint64_t{0}) +
-                                    collector.value("unerased_bytes", uint64_t{0})},
-          {"stored_bytes", collector.value("physical_bytes", uint64_t{0})}};
+          {"retained_bytes",
+           if_counted(is_counted && referenced_bytes >= live_bytes, referenced_bytes - live_bytes)},
+          {"reclaimable_bytes",
+           if_counted(is_counted, get_total("reclaimable_bytes") + get_total("unerased_bytes"))},
+          {"stored_bytes", if_counted(is_counted, get_total("physical_bytes"))}};
 }
 
 // Adds nothing for a token that does not see all namespaces, since `live_bytes` is then too low.
@@ -104,10 +112,15 @@ Status AddPoolUsage(Client& client, uint64_t live_bytes, Json& result, std::stri
   }
   DEED_RETURN_IF_ERROR(fleet.status());
   const Json pool = DescribePool(fleet->value("collector", Json::object()), live_bytes);
-  const auto format_field = [&](const char* key) { return FormatBytes(pool[key].get<uint64_t>()); };
-  text += fmt::format("pool: {} live, {} retained, {} reclaimable; {} stored\n",
+  const auto format_field = [&](const char* key) {
+    return pool[key].is_null() ? "unknown" : FormatBytes(pool[key].get<uint64_t>());
+  };
+  text += fmt::format("pool: {} live, {} retained, {} reclaimable; {} stored{}\n",
                       format_field("live_bytes"), format_field("retained_bytes"),
-                      format_field("reclaimable_bytes"), format_field("stored_bytes"));
+                      format_field("reclaimable_bytes"), format_field("stored_bytes"),
+                      pool["retained_bytes"].is_null()
+                          ? " (the collector has not counted all live parts yet)"
+                          : "");
   result["pool"] = pool;
   return {};
 }

@@ -26,6 +26,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddTopCommand(program);
   deed::AddUsageCommand(program);
   deed::AddCollectorCommands(program);
+  deed::AddSettingsCommands(program);
   deed::AddZonalCommands(program);
   deed::AddFsckCommands(program);
   deed::AddRepairCommand(program);

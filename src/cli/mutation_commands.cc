@@ -45,6 +45,30 @@ Result<std::map<size_t, LocalPart>> TakeDirectories(Json& transaction) {
   return parts;
 }
 
+// Gives the target of `snapshot` the properties of its source, such as a schema, unless it has
+// others. A retry after the commit gets the same `mutations`, as its operation id requires.
+Status AddPropertyCopy(Client& client, const Snapshot& snapshot, Json& mutations) {
+  Result<Json> source = client.GetProperties(snapshot.namespace_name);
+  if (!source.ok()) {
+    return source.code() == StatusCode::kNotFound ? Status() : source.status();
+  }
+  source->erase("version");
+  source->erase("namespace");
+  if (Result<Json> target = client.GetProperties(snapshot.to_namespace); target.ok()) {
+    target->erase("version");
+    target->erase("namespace");
+    if (*target != *source) {
+      return {};
+    }
+  } else if (target.code() != StatusCode::kNotFound) {
+    return target.status();
+  }
+  source->update(
+      {{"type", "set_properties"}, {"namespace", snapshot.to_namespace}, {"overwrite", true}});
+  mutations.insert(mutations.begin(), *source);
+  return {};
+}
+
 void ReportUnresolvedOnSignal(const OperationRequest& operation) {
   Json outcome = {{"outcome", GetOutcomeName(OutcomeKind::kUnresolved)},
                   {"operation_id", operation.operation_id.ToString()},
@@ -57,16 +81,24 @@ void ReportUnresolvedOnSignal(const OperationRequest& operation) {
 
 // Checks all local input before it opens a node or uploads anything.
 Result<ExitCode> RunTransaction(const CommonOptions& options, Json transaction,
-                                const std::optional<std::string>& operation_id_text) {
+                                const std::optional<std::string>& operation_id_text,
+                                bool copies_properties = false) {
   SetSignalReport("this run has changed nothing");
   std::optional<OperationId> operation_id;
   if (operation_id_text) {
     DEED_ASSIGN_OR_RETURN(operation_id, OperationId::Parse(*operation_id_text));
   }
   DEED_ASSIGN_OR_RETURN(const auto parts, TakeDirectories(transaction));
-  DEED_ASSIGN_OR_RETURN(const auto mutations,
-                        DecodeMutations(transaction, [](const std::string&) { return nullptr; }));
+  const auto decode = [&] {
+    return DecodeMutations(transaction, [](const std::string&) { return nullptr; });
+  };
+  DEED_ASSIGN_OR_RETURN(auto mutations, decode());
   DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options));
+  if (copies_properties) {
+    DEED_RETURN_IF_ERROR(
+        AddPropertyCopy(*client, std::get<Snapshot>(mutations.front()), transaction["mutations"]));
+    DEED_ASSIGN_OR_RETURN(mutations, decode());
+  }
   for (const auto& [index, part] : parts) {
     DEED_ASSIGN_OR_RETURN(transaction["mutations"][index]["upload_id"],
                           client->Stage(GetHomeNamespace(mutations), part));
@@ -101,8 +133,11 @@ class MutationCommand {
       : command_(program.AddCommand(name, description, [state = state_](CommonOptions options) {
           options.creates_missing_pool =
               state->mutation["type"] == "put" && !state->mutation.contains("if_version");
+          if (state->duration.count() > 0) {
+            state->mutation[state->duration_field] = static_cast<uint64_t>(state->duration.count());
+          }
           return RunTransaction(options, {{"mutations", Json::array({state->mutation})}},
-                                state->operation_id);
+                                state->operation_id, state->mutation["type"] == "snapshot");
         })) {
     state_->mutation["type"] = type;
     AddOperationIdOption(command_, state_->operation_id);
@@ -122,6 +157,12 @@ class MutationCommand {
     };
     return command_.add_option_function<T>(argument, set_field, description)
         ->required(!argument.starts_with('-'));
+  }
+
+  void AddSecondsField(const std::string& argument, const std::string& field,
+                       const std::string& description) {
+    AddSecondsOption(command_, argument, state_->duration, description)->default_str("");
+    state_->duration_field = field;
   }
 
   void AddFlag(const std::string& argument, const std::string& field,
@@ -160,6 +201,8 @@ class MutationCommand {
   struct State {
     Json mutation;
     std::optional<std::string> operation_id;
+    std::string duration_field;  // In milliseconds.
+    std::chrono::milliseconds duration{};
   };
 
   static bool IsValidText(uint64_t /*number*/) { return true; }
@@ -299,7 +342,8 @@ void AddMutationCommands(Program& program) {
   MutationCommand drop(program, "drop", "drop", "Remove every part of a namespace");
   drop.AddField("--prefix", "prefix", "Only names with this prefix");
   drop.AddFlag("--permanent", "permanent", "Do not keep the parts for `deed restore`");
-  MutationCommand(program, "snapshot", "snapshot", "Clone every part of a namespace atomically")
+  MutationCommand(program, "snapshot", "snapshot",
+                  "Clone the parts and the properties of a namespace atomically")
       .AddField("TO_NAMESPACE", "to_namespace", "An empty namespace");
 
   MutationCommand set(program, "set-properties", "set_properties",
@@ -309,6 +353,8 @@ void AddMutationCommands(Program& program) {
       ->transform(RequireInteger());
   set.AddField("--shard-key-delimiter", "shard_key_delimiter",
                "Keep the names that are equal up to this text in one shard");
+  set.AddSecondsField("--undo-period", "undo_period_ms",
+                      "Time for which a drop can be undone, if it exceeds the pool's");
   set.AddField("--if-version", "if_version", "Require this current version of the properties");
   set.AddFlag("--overwrite", "overwrite", "Replace any current properties");
   MutationCommand deletion(program, "delete-namespace", "delete_namespace",

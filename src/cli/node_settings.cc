@@ -15,12 +15,13 @@ void NodeSettings::AddOptions(CLI::App& command) {
   options = {
       AddSecondsOption(command, "--gc-interval", collector.interval,
                        "Time between collector rounds"),
-      AddSecondsOption(command, "--gc-retention", collector.retention,
-                       "Time for which a replaced version stays readable"),
+      AddSecondsOption(
+          command, "--gc-retention", collector.retention,
+          "Time for which a replaced version stays readable; the initial value of a pool"),
       AddSecondsOption(command, "--gc-erasure-period", collector.erasure_period,
                        "Longest time for which live parts keep removed bytes stored"),
       AddSecondsOption(command, "--gc-undo-period", collector.undo_period,
-                       "Time for which a drop can be undone"),
+                       "Time for which a drop can be undone; the initial value of a pool"),
       command.add_flag_callback(
           "--no-gc", [this] { collector.is_enabled = false; }, "Do not run the collector"),
       AddBytesOption(command, "--pack-threshold", pool.pack_threshold_bytes,

@@ -22,6 +22,8 @@ enum class Feature : uint16_t {
   kFenceObject = 5,
   // The writer of a zonal log reads only its mirrors, so a sealer must fence one (S213).
   kMirrorCheck = 6,
+  // The periods in `gc/state` are the pool's own, and do not follow its servers (S82).
+  kPoolPeriods = 6,
 };
 
 // `version` may be that of an object, a process or a pool. A pool of version 1 or 2 stores 0.

@@ -120,6 +120,8 @@ Status CheckCommitted(const Outcome& outcome) {
     case Reason::kAlreadyExists:
     case Reason::kVersionMismatch:
       return MakeS3Error(S3ErrorCode::kPreconditionFailed, outcome.message);
+    case Reason::kReadOnly:
+      return MakeS3Error(S3ErrorCode::kAccessDenied, outcome.message);
     case Reason::kNotFound:
       return MakeS3Error(DescribesDeletedNamespace(outcome.message) ? S3ErrorCode::kNoSuchBucket
                                                                     : S3ErrorCode::kNoSuchKey,

@@ -178,7 +178,8 @@ Task<Result<std::vector<S3BucketInfo>>> PoolBackend::ListBuckets(const S3Request
   buckets.reserve(names.size());
   for (const std::string& name : names) {
     if (CheckAccess(request, name, /*is_write=*/false).ok()) {
-      buckets.push_back({name});
+      // A bucket needs no creation, so it is as old as the pool.
+      buckets.push_back({.name = name, .creation_time_ms = service_.GetPoolCreationTimeMs()});
     }
   }
   co_return buckets;

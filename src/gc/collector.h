@@ -46,8 +46,7 @@ struct ErasureOptions {
 
 class Collector {
  public:
-  // `pool` and `host` must outlive the actor. `options.retention` applies only to a pool in which
-  // no server has registered a retention period.
+  // `pool` and `host` must outlive the actor. It applies the pool's retention period.
   Collector(PoolAccess& pool, CollectorHost& host, uint32_t member_shard_count,
             const CollectorOptions& options, const CollectorTuning& tuning = {});
   ~Collector();

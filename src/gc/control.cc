@@ -4,10 +4,11 @@
 #include <utility>
 
 #include "base/names.h"
-#include "deed/options.h"
 #include "gc/index_root.h"
-#include "gc/pool_periods.h"
 #include "gc/state_register.h"
+#include "pool/old_logs.h"
+#include "pool/pool_periods.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
@@ -22,12 +23,6 @@ Task<Status> EditState(PoolAccess& pool, std::function<void(pb::CollectorState&)
   co_return (co_await state.Update(apply, deadline)).status();
 }
 
-// A pool that no server has opened stores no retention period, so commands apply the default.
-uint64_t GetEffectiveRetentionMs(const pb::CollectorState& state) {
-  return state.has_retention_ms() ? state.retention_ms()
-                                  : ToMilliseconds(CollectorOptions().retention);
-}
-
 std::string DescribeBlocker(const pb::CollectorState& state, const pb::IndexRoot& root) {
   if (const Status status = CheckRunnable(state, state.clock_ms()); !status.ok()) {
     return status.message();
@@ -36,8 +31,8 @@ std::string DescribeBlocker(const pb::CollectorState& state, const pb::IndexRoot
     return fmt::format("round {}: {}", state.announced_round(), state.round_blocker());
   }
   for (const pb::Marker& marker : root.markers()) {
-    const uint64_t due_clock_ms =
-        GetCommitClockMs(marker, state) + GetDeletionDelayMs(GetEffectiveRetentionMs(state));
+    const uint64_t due_clock_ms = GetCommitClockMs(marker, state) +
+                                  GetDeletionDelayMs(GetRetentionOfRoundMs(state, marker.round()));
     if (marker.round() > state.deleted_round() && due_clock_ms > state.clock_ms()) {
       return fmt::format("the retention period of round {} ends in {} ms", marker.round(),
                          due_clock_ms - state.clock_ms());
@@ -66,7 +61,7 @@ Task<Result<CollectorStatus>> ReadCollectorStatus(PoolAccess& pool, TimePoint de
       .announced_round = state.announced_round(),
       .committed_round = state.committed_round(),
       .round_duration_ms = state.round_duration_ms(),
-      .retention_ms = GetEffectiveRetentionMs(state),
+      .retention_ms = GetRetentionMs(state),
       .is_paused = state.is_paused(),
       .is_stopped = !state.stop_reason().empty(),
       .live_object_count = ClampToZero(root.totals().object_count()),
@@ -104,6 +99,45 @@ Task<Status> SuspendCollector(PoolAccess& pool, Duration duration, TimePoint dea
     state.set_suspended_until_clock_ms(state.clock_ms() + ToMilliseconds(duration));
   };
   return EditState(pool, suspend, deadline);
+}
+
+Task<Result<StoredSettings>> ReadSettings(PoolAccess& pool, pb::Pool fixed, TimePoint deadline) {
+  using std::chrono::milliseconds;
+  DEED_CO_ASSIGN_OR_RETURN(const CommittedIndex index, co_await ReadCommittedIndex(pool, deadline));
+  const pb::CollectorState& state = index.state;
+  StoredSettings settings{
+      .fixed = {fixed.pack_threshold_bytes(), fixed.chunk_bytes(), fixed.member_shard_count(),
+                milliseconds(fixed.receipt_retention_ms())},
+      .retention = milliseconds(GetRetentionMs(state)),
+      .undo_period = milliseconds(GetUndoPeriodMs(state))};
+  for (const pb::Marker& marker : index.root->markers()) {
+    const milliseconds retention(GetRetentionOfRoundMs(state, marker.round()));
+    if (marker.round() > state.deleted_round() && retention > settings.retention) {
+      settings.earlier_retention = retention;
+    }
+  }
+  co_return settings;
+}
+
+Task<Status> ChangeSettings(PoolAccess& pool, uint32_t member_shard_count, SettingsChange change,
+                            TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const MemberMap members,
+                           co_await ReadIntactMembers(pool, member_shard_count, deadline));
+  const auto edit = [&](pb::CollectorState& state) {
+    const auto get_count = [](std::chrono::milliseconds period) -> uint64_t {
+      return period.count();
+    };
+    ChangePeriods(change.retention.transform(get_count), change.undo_period.transform(get_count),
+                  state);
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await EditState(pool, edit, deadline));
+  // The nodes read the periods together with the announced round.
+  uint64_t delay_ms = 0;
+  for (const auto& [log, member] : members) {
+    delay_ms = std::max(delay_ms, member.epoch_delay_ms());
+  }
+  co_await Sleep(pool.runtime, std::chrono::milliseconds(delay_ms));
+  co_return Status();
 }
 
 Task<Status> StopCollector(PoolAccess& pool, std::string reason, TimePoint deadline) {

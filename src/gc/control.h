@@ -6,11 +6,17 @@
 
 #include "attempt/pool_access.h"
 #include "deed/admin.h"
+#include "format/control.pb.h"
 #include "runtime/task.h"
 
 namespace deed {
 
 Task<Result<CollectorStatus>> ReadCollectorStatus(PoolAccess& pool, TimePoint deadline);
+
+// See Admin::GetSettings and Admin::ChangeSettings. `fixed` is the object `pool`.
+Task<Result<StoredSettings>> ReadSettings(PoolAccess& pool, pb::Pool fixed, TimePoint deadline);
+Task<Status> ChangeSettings(PoolAccess& pool, uint32_t member_shard_count, SettingsChange change,
+                            TimePoint deadline);
 
 // After it returns, no round commits and actors start no deletion once they have seen the state.
 Task<Status> PauseCollector(PoolAccess& pool, TimePoint deadline);

@@ -13,7 +13,6 @@
 #include "gc/index_merge.h"
 #include "gc/index_pin.h"
 #include "gc/log_fold.h"
-#include "gc/pool_periods.h"
 #include "gc/round_evidence.h"
 #include "gc/sweep.h"
 #include "gc/unerased_bytes.h"
@@ -219,7 +218,6 @@ class Round {
     DEED_CO_ASSIGN_OR_RETURN(const pb::CollectorObject name,
                              co_await WriteIndexRoot(actor_.pool, round_, *root_, deadline_));
     DEED_CO_RETURN_IF_ERROR(co_await store_check.Take());
-    const ServerPeriods periods = GetGreatestPeriods(logs);
     const auto commit = [&](pb::CollectorState& state) {
       if (!IsSameObject(state.index(), announced_.index()) ||
           !CheckRunnable(state, state.clock_ms()).ok()) {
@@ -230,7 +228,6 @@ class Round {
       *state.mutable_index() = name;
       RemoveFoldedCorrections(announced_, state);
       state.set_commit_clock_ms(state.clock_ms());
-      UpdatePoolPeriods(periods, state);
       state.clear_round_blocker();
       state.set_round_duration_ms(ToMilliseconds(runtime_.GetTime() - start_time_));
       return true;
@@ -265,21 +262,6 @@ class Round {
       objects.erase(objects.begin(), objects.begin() + static_cast<ptrdiff_t>(undeleted_count_));
       actor_.state.SetDeletedRound(objects.empty() ? actor_.attempted_round : attempted_round_);
     }
-  }
-
-  static ServerPeriods GetGreatestPeriods(const std::vector<LogStatus>& logs) {
-    ServerPeriods periods;
-    for (const LogStatus& log : logs) {
-      if (log.member.has_retention_ms()) {
-        periods.retention_ms =
-            std::max(periods.retention_ms.value_or(0), log.member.retention_ms());
-      }
-      if (log.member.has_undo_period_ms()) {
-        periods.undo_period_ms =
-            std::max(periods.undo_period_ms.value_or(0), log.member.undo_period_ms());
-      }
-    }
-    return periods;
   }
 
   Task<Status> Stop(std::string reason) {

@@ -29,7 +29,7 @@ bool HasStatelessCause(const MutationRow& mutation, std::string_view reason) {
   if (reason == "not_found") {  // The source of a snapshot may be unwritten.
     return mutation.type == MutationType::kSnapshot || mutation.may_drop_missing_path;
   }
-  if (reason == "invalid_manifest") {
+  if (reason == "invalid_manifest" || reason == "memory_limit") {
     return mutation.is_derived;
   }
   if (reason == "version_mismatch") {  // GetSteps omits this condition.

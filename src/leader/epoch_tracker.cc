@@ -1,6 +1,7 @@
 #include "leader/epoch_tracker.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
 #include "attempt/register.h"
@@ -12,12 +13,12 @@
 namespace deed {
 
 // Every round waits for each open log, and a command does not know the servers' interval.
-EpochTracker::EpochTracker(PoolAccess& pool, NodeMode mode, Duration collector_interval,
-                           RetentionClock& retention)
+EpochTracker::EpochTracker(PoolAccess& pool, const NodeOptions& options, RetentionClock& retention)
     : pool_(pool),
-      is_server_(mode == NodeMode::kServer),
-      poll_interval_(std::clamp<Duration>(collector_interval / 4, 10ms,
-                                          mode == NodeMode::kServer ? 5s : 250ms)),
+      initializes_periods_(options.mode == NodeMode::kServer && !options.yields_to_servers),
+      initial_periods_(options.collector),
+      poll_interval_(std::clamp<Duration>(options.collector.interval / 4, 10ms,
+                                          options.mode == NodeMode::kServer ? 5s : 250ms)),
       retention_(retention) {}
 
 Epoch EpochTracker::GetSettledEpoch() const {
@@ -35,25 +36,22 @@ Task<Status> EpochTracker::Refresh(TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(
       Revision<pb::CollectorState> state,
       co_await ReadRegister<pb::CollectorState>(pool_, kCollectorStateKey, deadline));
+  const auto initialize = std::bind_front(&InitialPeriods::StoreAll, &initial_periods_);
+  if (initializes_periods_ && initialize(state.value)) {
+    StateRegister state_register(pool_);
+    DEED_CO_RETURN_IF_ERROR((co_await state_register.Update(initialize, deadline)).status());
+    state.value = state_register.value();
+  }
+  initial_periods_.Remember(state.value);
+  retention_.SetPeriods(std::chrono::milliseconds(GetMaxRetentionMs(state.value)),
+                        std::chrono::milliseconds(GetUndoPeriodMs(state.value)));
   polled_state_ = std::make_shared<pb::CollectorState>(state.value);
   erasure_request_number_ = GetActiveErasureRequest(state.value);
   erasure_view_epoch_ = GetErasureViewEpoch(state.value);
   finished_erasure_id_ = state.value.finished_erasure_id();
   refreshed_.NotifyAll();
-  retention_.SetPoolRetention(std::chrono::milliseconds(state.value.retention_ms()));
-  if (state.value.has_undo_period_ms()) {
-    retention_.SetPoolUndoPeriod(std::chrono::milliseconds(state.value.undo_period_ms()));
-  }
   Observe(state.value.announced_round());
   damaged_blobs_.Observe(state.value);
-  const auto raise_periods = [this](pb::CollectorState& value) {
-    return RaisePoolPeriods(
-        {retention_.own_retention().count(), retention_.GetUndoPeriod().count()}, value);
-  };
-  if (is_server_ && raise_periods(state.value)) {
-    StateRegister state_register(pool_);
-    co_return (co_await state_register.Update(raise_periods, deadline)).status();
-  }
   co_return Status();
 }
 

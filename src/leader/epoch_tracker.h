@@ -5,8 +5,8 @@
 #include "attempt/pool_access.h"
 #include "data/damaged_blobs.h"
 #include "deed/options.h"
-#include "gc/pool_periods.h"
 #include "leader/retention_clock.h"
+#include "pool/pool_periods.h"
 #include "runtime/condition.h"
 #include "runtime/task.h"
 
@@ -15,8 +15,7 @@ namespace deed {
 // Follows the collector's announcements (S16).
 class EpochTracker {
  public:
-  EpochTracker(PoolAccess& pool, NodeMode mode, Duration collector_interval,
-               RetentionClock& retention);
+  EpochTracker(PoolAccess& pool, const NodeOptions& options, RetentionClock& retention);
 
   // Returns the newest round that the node has seen announced.
   Epoch epoch() const { return epoch_; }
@@ -28,7 +27,7 @@ class EpochTracker {
   // Records that round `epoch` is announced.
   void Observe(Epoch epoch);
 
-  // Reads `gc/state`. A server also raises the pool's periods there to its own (S82).
+  // Reads `gc/state`. A server also stores the periods that the pool lacks (S82).
   Task<Status> Refresh(TimePoint deadline);
 
   // Returns the number of the active erasure request, or 0 (S35).
@@ -60,7 +59,8 @@ class EpochTracker {
  private:
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;
-  const bool is_server_;
+  const bool initializes_periods_;
+  InitialPeriods initial_periods_;
   const Duration poll_interval_;
   RetentionClock& retention_;
   uint64_t erasure_request_number_ = 0;

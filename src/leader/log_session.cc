@@ -250,13 +250,15 @@ void LogSession::AppendRetention(const Change& change) {
     erasure_.PrepareChange(shard, min_epoch_, retention_, addition);
     writer_.AppendChange(addition, std::bind_front(&LogSession::ApplyChange, this));
   };
-  if (change.undo != nullptr && retention_.GetUndoPeriod() > 0ms) {
+  const uint64_t undo_period_ms = std::max<uint64_t>(retention_.GetUndoPeriod() / 1ms,
+                                                     shard.control().properties().undo_period_ms());
+  if (change.undo != nullptr && undo_period_ms > 0) {
     pb::View view = CreateView(shard);
     view.set_id(change.undo->operation_id());
     if (change.undo->has_epoch()) {  // S81: the drop may precede its resolution by many rounds.
       view.set_epoch(change.undo->epoch());
     }
-    view.set_lease_ms(retention_.GetUndoPeriod() / 1ms);
+    view.set_lease_ms(undo_period_ms);
     pb::View::Drop& drop = *view.mutable_drop();
     *drop.mutable_prefixes() = change.undo->prefixes();
     drop.set_binds_no_name(!change.undo->binds_names());

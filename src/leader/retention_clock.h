@@ -20,10 +20,8 @@ class RetentionClock {
       : runtime_(runtime),
         clocks_(clocks),
         is_server_(mode == NodeMode::kServer),
-        own_retention_(options.retention),
+        retention_(options.retention),
         undo_period_(options.undo_period),
-        follows_pool_undo_period_(mode != NodeMode::kServer &&
-                                  options.undo_period == CollectorOptions().undo_period),
         window_start_time_(runtime.GetTime()),
         min_offset_ms_(GetOffsetMs(clocks.GetCorrectedTimeMs())),
         previous_min_offset_ms_(min_offset_ms_) {}
@@ -42,7 +40,7 @@ class RetentionClock {
   uint64_t GetMinRemovalTimeMs(TimePoint adoption_time) {
     // The store's clock, or that of a leader of version 0.3.0, may have had a wrong time zone.
     constexpr std::chrono::hours kMaxClockSkew(27);
-    auto max_age = std::max(own_retention_, pool_retention_);
+    auto max_age = retention_;
     const uint64_t now_ms = GetTimeMs(max_age);
     if (runtime_.GetTime() - adoption_time < max_age) {
       max_age += kMaxClockSkew;
@@ -50,17 +48,14 @@ class RetentionClock {
     return now_ms - std::min<uint64_t>(now_ms, max_age.count());
   }
 
-  // `retention` is the greatest retention period of the pool's servers.
-  void SetPoolRetention(std::chrono::milliseconds retention) { pool_retention_ = retention; }
-
-  // `period` is the greatest undo period of the pool's servers. It replaces the default of a node
-  // that is no server, because a command does not know their configuration.
-  void SetPoolUndoPeriod(std::chrono::milliseconds period) {
-    undo_period_ = follows_pool_undo_period_ ? period : undo_period_;
+  // A node reads the pool's periods before it opens a log (S82). Until then it has its own options.
+  void SetPeriods(std::chrono::milliseconds retention, std::chrono::milliseconds undo_period) {
+    retention_ = retention;
+    undo_period_ = undo_period;
   }
 
   bool is_server() const { return is_server_; }
-  std::chrono::milliseconds own_retention() const { return own_retention_; }
+  std::chrono::milliseconds GetRetention() const { return retention_; }
   std::chrono::milliseconds GetUndoPeriod() const { return undo_period_; }
 
  private:
@@ -84,10 +79,8 @@ class RetentionClock {
   Runtime& runtime_;
   const WallClocks& clocks_;
   const bool is_server_;
-  const std::chrono::milliseconds own_retention_;
+  std::chrono::milliseconds retention_;
   std::chrono::milliseconds undo_period_;
-  const bool follows_pool_undo_period_;
-  std::chrono::milliseconds pool_retention_{};
   TimePoint window_start_time_;
   int64_t min_offset_ms_;
   int64_t previous_min_offset_ms_;

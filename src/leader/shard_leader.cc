@@ -7,7 +7,7 @@
 #include "catalog/internal_parts.h"
 #include "catalog/lookup.h"
 #include "catalog/queries.h"
-#include "gc/pool_periods.h"
+#include "pool/pool_periods.h"
 
 namespace deed {
 namespace {

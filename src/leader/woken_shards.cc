@@ -29,7 +29,8 @@ void WokenShards::RecordAdoption(const ShardLeaderPointer& shard) {
     return;
   }
   const uint64_t last_use_ms = shard->state().receipts().FindNewestTimeMs().value_or(0);
-  if (last_use_ms + min_idle_duration_ / 1ms > runtime_.GetWallTimeMs()) {
+  if (last_use_ms + min_idle_duration_.value_or(retention_.GetRetention()) / 1ms >
+      runtime_.GetWallTimeMs()) {
     return;
   }
   SetEntry(shard, shard->state().EstimateEncodedBytes(), /*has_properties=*/false);

@@ -16,11 +16,13 @@ namespace deed {
 // evicts these shards without waiting for their idle timeout (S36).
 class WokenShards {
  public:
-  // A shard is idle if its newest receipt is older than `min_idle_duration`.
-  WokenShards(Runtime& runtime, uint64_t limit_bytes, Duration min_idle_duration,
-              bool counts_properties)
+  // A shard is idle if its newest receipt is older than `min_idle_duration`, which defaults to the
+  // retention period.
+  WokenShards(Runtime& runtime, uint64_t limit_bytes, const RetentionClock& retention,
+              std::optional<Duration> min_idle_duration, bool counts_properties)
       : runtime_(runtime),
         limit_bytes_(limit_bytes),
+        retention_(retention),
         min_idle_duration_(min_idle_duration),
         counts_properties_(counts_properties) {}
 
@@ -72,7 +74,8 @@ class WokenShards {
 
   Runtime& runtime_;
   const uint64_t limit_bytes_;
-  const Duration min_idle_duration_;
+  const RetentionClock& retention_;
+  const std::optional<Duration> min_idle_duration_;
   const bool counts_properties_;
   EntryMap entries_;
   uint64_t size_bytes_ = 0;

@@ -95,6 +95,21 @@ class PoolAdmin final : public Admin {
     });
   }
 
+  Result<StoredSettings> GetSettings() override {
+    return reader_->RunBlocking([&](LibraryComponents& node) {
+      return ReadSettings(node.pool, node.core->GetPoolSettings(),
+                          GetDeadlineAfter(options_.open_timeout));
+    });
+  }
+  Status ChangeSettings(const SettingsChange& change) override {
+    DEED_RETURN_IF_ERROR(CheckOptions(change));
+    DEED_RETURN_IF_ERROR(RefreshFormatVersion());
+    return reader_->RunBlocking([&](LibraryComponents& node) {
+      return deed::ChangeSettings(node.pool, node.core->GetPoolSettings().member_shard_count(),
+                                  change, GetDeadlineAfter(options_.open_timeout));
+    });
+  }
+
   Status RotatePeerSecret() override {
     DEED_ASSIGN_OR_RETURN(const auto writer, OpenNode(options_, NodeMode::kTransient));
     return writer->RunBlocking([&](LibraryComponents& node) {

@@ -15,6 +15,7 @@
 #include "library/thread_timing.h"
 #include "net/tls_peer_transport.h"
 #include "pool/pool_setup.h"
+#include "pool/server_detection.h"
 #include "routing/writes/operation_validation.h"
 #include "store/s3_store.h"
 
@@ -135,6 +136,13 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, MemoryPlan plan,
   if (retention_check) {
     DEED_CO_RETURN_IF_ERROR(
         retention_check(std::chrono::milliseconds(opened.settings.receipt_retention_ms())));
+  }
+  if (options.mode == NodeMode::kServer && options.yields_to_servers) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        const bool has_server,
+        co_await HasDedicatedServer(node.pool, opened.settings.member_shard_count(),
+                                    deadline + opened.probe_transfer_time));
+    options.mode = has_server ? NodeMode::kTransient : NodeMode::kServer;
   }
   if (options.mode != NodeMode::kReadOnly) {
     DEED_CO_ASSIGN_OR_RETURN(const PeerAddresses addresses, SelectPeerAddresses(options));

@@ -18,7 +18,7 @@ using std::chrono::milliseconds;
 
 constexpr int64_t kMaxBufferLimitBytes = int64_t{1} << 50;
 // Sums of such periods stay far from the 292 years that nanoseconds can count.
-constexpr milliseconds kMaxPeriod = std::chrono::days(3650);
+constexpr milliseconds kMaxPeriod{kMaxPeriodMs};
 
 template <typename Integer>
 Status CheckOption(std::string_view field, Integer value, int64_t min_value, int64_t max_value) {
@@ -71,6 +71,12 @@ Status CheckOptions(const NodeOptions& options) {
 
 Status CheckOptions(const StoreOptions& options) {
   return CheckEnum("addressing_style", options.addressing_style, AddressingStyle::kVirtualHost);
+}
+
+Status CheckOptions(const SettingsChange& change) {
+  DEED_RETURN_IF_ERROR(
+      CheckDuration("retention", change.retention.value_or(milliseconds()), kMaxPeriod));
+  return CheckDuration("undo_period", change.undo_period.value_or(milliseconds()), kMaxPeriod);
 }
 
 Status CheckOptions(const CollectRequest& request) {

@@ -11,5 +11,6 @@ namespace deed {
 Status CheckOptions(const NodeOptions& options);
 Status CheckOptions(const StoreOptions& options);
 Status CheckOptions(const CollectRequest& request);
+Status CheckOptions(const SettingsChange& change);
 
 }  // namespace deed

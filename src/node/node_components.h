@@ -51,13 +51,13 @@ struct NodeComponents {
   const NodeTuning tuning;
 
   Runtime& runtime = pool.runtime;
-  const NodeIdentity identity{
-      options.server_id,
-      options.zone,
-      transport == nullptr ? "" : transport->GetAddress(),
-      options.mode,
-      pool.CreateUniqueId(),
-      GetMemberShardIndex(options.server_id, settings.member_shard_count())};
+  const NodeIdentity identity{options.server_id,
+                              options.zone,
+                              transport == nullptr ? "" : transport->GetAddress(),
+                              options.mode,
+                              pool.CreateUniqueId(),
+                              GetMemberShardIndex(options.server_id, settings.member_shard_count()),
+                              options.yields_to_servers};
   ConditionVerifier conditions{pool, tuning.store_monitor, [this] { return FindOwnLogId(); }};
   LogTailCache tails{pool};
   PeerVerifier verifier{pool, identity, settings.member_shard_count()};
@@ -69,7 +69,7 @@ struct NodeComponents {
                                 std::bind_front(&ShardMapCache::HasSeveralShards, &shard_maps)};
 
   RetentionClock retention{runtime, pool.clocks, options.mode, options.collector};
-  EpochTracker epochs{pool, options.mode, options.collector.interval, retention};
+  EpochTracker epochs{pool, options, retention};
   HoldTable holds{runtime};
   OwnLog own_log{pool,   settings, identity, tuning.leader, retention,
                  epochs, holds,    tails,    witnesses};
@@ -88,9 +88,8 @@ struct NodeComponents {
   Fleet fleet{pool, settings, identity, peers};
   RequestStatistics request_statistics{runtime};
 
-  WokenShards woken_shards{runtime, options.buffer_limit_bytes,
-                           tuning.unload.idle_timeout.value_or(options.collector.retention),
-                           tuning.unload.evicts_properties};
+  WokenShards woken_shards{runtime, options.buffer_limit_bytes, retention,
+                           tuning.unload.idle_timeout, tuning.unload.evicts_properties};
   ShardCaller shard_caller{runtime, retention, own_log, directory, woken_shards};
   IntentResolver intent_resolver{runtime, tuning.sharding, own_log, shard_caller};
   const CommitTry::Dependencies commit{runtime, epochs, shard_maps, shard_caller, intent_resolver};

@@ -19,6 +19,7 @@
 #include "placement/expiry_handover.h"
 #include "placement/fleet.h"
 #include "pool/namespace_listing.h"
+#include "pool/old_logs.h"
 #include "pool/pool_upgrade.h"
 #include "repack/repacker.h"
 #include "routing/claims/id_claims.h"
@@ -135,6 +136,19 @@ Status ValidateListOptions(const ListOptions& options) {
   return {};
 }
 
+Task<Status> CheckConfiguredPeriods(NodeComponents& node, TimePoint deadline) {
+  const InitialPeriods periods(node.options.collector);
+  if (node.options.mode == NodeMode::kReadOnly || !periods.IsAnyConfigured()) {
+    co_return Status();
+  }
+  if (node.epochs.polled_state() == nullptr) {
+    if (const Status status = co_await node.epochs.Refresh(deadline); !status.ok()) {
+      co_return IgnoreDamage(node.pool, status);  // A repair needs a node.
+    }
+  }
+  co_return periods.CheckConfiguration(*node.epochs.polled_state());
+}
+
 Task<LogId> FindOldLog(NodeComponents& node, TimePoint deadline, std::string address) {
   PeerRequest request;
   request.message.set_describe_node(true);
@@ -209,6 +223,9 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   }
   if (options.mode == NodeMode::kServer) {
     DEED_CO_RETURN_IF_ERROR((co_await components_->own_log.WaitForSession(deadline)).status());
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await CheckConfiguredPeriods(*components_, deadline));
+  if (options.mode == NodeMode::kServer) {
     co_await components_->placement_service.Start();
     components_->resharding.Spawn(components_->cut_publisher.Run());
   }
@@ -232,7 +249,7 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
     node.unloader.Spawn(
         RunUnloader({node.pool, node.settings, node.own_log, node.epochs, node.holds,
                      node.references, node.receipt_maintainer, node.woken_shards},
-                    node.tuning.unload, tuning, options.collector.retention));
+                    node.tuning.unload, tuning));
     if (options.mode == NodeMode::kServer) {
       node.unloader.Spawn(
           RunWaker(node.pool, node.collector_host, node.settings.receipt_retention_ms()));
@@ -260,6 +277,10 @@ Task<> NodeCore::HandOverNamespaces(TimePoint deadline) {
     co_await components_->placement_service.early_handover.Join(0, deadline);
     co_await components_->placement_service.balancer.Evacuate(deadline);
   }
+}
+
+std::chrono::milliseconds NodeCore::GetRetention() const {
+  return components_->retention.GetRetention();
 }
 
 Task<Result<ShardDrops>> NodeCore::ReadDrops(std::string namespace_name, TimePoint deadline) {

@@ -126,6 +126,7 @@ class NodeCore {
 
   const NodeOptions& GetOptions() const;
   const pb::Pool& GetPoolSettings() const;
+  std::chrono::milliseconds GetRetention() const;
   ReferenceSource& GetReferenceSource();
 
   // For the other parts of this layer; see node/node_components.h.

@@ -15,6 +15,7 @@ struct NodeIdentity {
   NodeMode mode = NodeMode::kServer;
   uint64_t process_id = 0;    // Random and not zero.
   uint32_t member_shard = 0;  // The index of the shard that registers its logs.
+  bool yields_to_servers = false;
 };
 
 }  // namespace deed

@@ -1,5 +1,7 @@
 #include "pool/pool_setup.h"
 
+#include <absl/time/time.h>
+
 #include <algorithm>
 #include <array>
 #include <ranges>
@@ -13,6 +15,7 @@
 #include "base/errors.h"
 #include "base/logging.h"
 #include "format/keys.h"
+#include "pool/pool_periods.h"
 #include "pool/pool_upgrade.h"
 #include "pool/store_probe.h"
 #include "pool/store_safety.h"
@@ -54,6 +57,7 @@ pb::Pool EncodeSettings(PoolAccess& access, const PoolSettings& settings) {
   pool.set_pool_id(std::string(ViewBytes(access.runtime.GenerateBytes<kPoolIdBytes>())));
   pool.set_pack_threshold_bytes(settings.pack_threshold_bytes);
   pool.set_format_version(access.guard->process_version());
+  pool.set_creation_time_ms(access.runtime.GetWallTimeMs());
   pool.set_chunk_bytes(settings.chunk_bytes);
   pool.set_member_shard_count(settings.member_shard_count);
   pool.set_receipt_retention_ms(std::max(settings.receipt_retention, 0ms).count());
@@ -147,7 +151,8 @@ Task<Result<pb::Pool>> ConfirmMissingPool(PoolAccess& pool, TimePoint deadline) 
 
 // `secret` and the registers precede `pool`, so that every existing pool has them (S26).
 // Postpones `deadline` by the transfer time of the probe.
-Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint& deadline) {
+Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, InitialPeriods periods,
+                                  TimePoint& deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const ProbeReport report,
                            co_await RunStoreProbe(pool, settings.chunk_bytes(), deadline));
   deadline += report.transfer_time;
@@ -158,10 +163,26 @@ Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint
   DEED_CO_ASSIGN_OR_RETURN(
       secret,
       co_await CreateOrAdopt(pool, kPeerSecretKey, ObjectKind::kPeerSecret, secret, deadline));
-  DEED_CO_RETURN_IF_ERROR(co_await CreatePoolRegisters(pool, settings.member_shard_count(),
-                                                       /*is_new_pool=*/true, deadline));
+  pb::CollectorState state;
+  state.set_min_claimed_timestamp_ms(0);
+  periods.StoreConfigured(state);
+  DEED_CO_RETURN_IF_ERROR(
+      co_await CreatePoolRegisters(pool, settings.member_shard_count(), state, deadline));
   co_return co_await CreateOrAdopt(pool, kPoolKey, ObjectKind::kPool, std::move(settings),
                                    deadline);
+}
+
+// Returns the time of the creation or the last upgrade of a pool that does not store the former.
+Task<Result<uint64_t>> EstimateCreationTimeMs(PoolAccess& pool, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const ListReply page,
+      co_await ListPage(pool, {.prefix = kPoolKey, .returns_tokens = true}, deadline));
+  absl::Time time;
+  const bool has_time =
+      !page.objects.empty() &&
+      absl::ParseTime(absl::RFC3339_full, page.objects.front().modification_time, &time, nullptr) &&
+      time > absl::UnixEpoch();
+  co_return has_time ? absl::ToUnixMillis(time) : pool.runtime.GetWallTimeMs();
 }
 
 }  // namespace
@@ -217,7 +238,7 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
                           "the pool does not exist; correct the pool URL, or start a node or "
                           "publish a part to create it");
     }
-    settings = co_await CreatePool(pool, requested, deadline);
+    settings = co_await CreatePool(pool, requested, InitialPeriods(options.collector), deadline);
   } else if (settings.ok() && !is_read_only && check_time == StoreCheckTime::kBeforeFirstWrite) {
     CheckStoreBeforeWrites(pool);
     DEED_CO_RETURN_IF_ERROR(co_await CheckStoreAcceptsWrites(pool, deadline));
@@ -238,6 +259,11 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
     co_return MakeError(StatusCode::kMisconfigured,
                         "the pool has a format version below {}, and upgrades_pool is false",
                         settings->format_version());
+  }
+  if (!pool.guard->is_upgraded() && !is_read_only && settings->creation_time_ms() == 0) {
+    DEED_CO_ASSIGN_OR_RETURN(const uint64_t time_ms,
+                             co_await EstimateCreationTimeMs(pool, deadline));
+    settings->set_creation_time_ms(time_ms);  // The upgrade stores it.
   }
   WarnAboutIgnoredSettings(*settings, options.pool_settings);
   OpenedPool opened{.settings = *std::move(settings),

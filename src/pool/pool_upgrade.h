@@ -6,14 +6,15 @@
 
 #include "attempt/pool_access.h"
 #include "deed/options.h"
+#include "format/collector.pb.h"
 #include "format/control.pb.h"
 #include "runtime/task.h"
 
 namespace deed {
 
 // Creates `gc/state` and the member shards, unless they exist.
-Task<Status> CreatePoolRegisters(PoolAccess& pool, uint32_t member_shard_count, bool is_new_pool,
-                                 TimePoint deadline);
+Task<Status> CreatePoolRegisters(PoolAccess& pool, uint32_t member_shard_count,
+                                 pb::CollectorState state, TimePoint deadline);
 
 // Passes the id and the version of the `stored` settings to the guard. Fails with
 // kUnsupportedFormat if they require a later version than that of this process.

@@ -1,10 +1,13 @@
 #include "pool/upgrade_claim.h"
 
+#include <algorithm>
 #include <tuple>
 #include <utility>
 
 #include "attempt/register.h"
 #include "format/keys.h"
+#include "pool/old_logs.h"
+#include "pool/pool_periods.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -25,9 +28,24 @@ Task<Result<bool>> HasUpgradeStarted(PoolAccess& pool, TimePoint deadline) {
   co_return !IsEarlierFormat(state->format_version, pool.guard->process_version());
 }
 
+Task<Status> AddRecordedPeriods(PoolAccess& pool, uint32_t member_shard_count,
+                                pb::CollectorState& state, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const MemberMap members,
+                           co_await ReadIntactMembers(pool, member_shard_count, deadline));
+  for (const auto& [log, member] : members) {
+    if (member.retention_ms() > 0) {  // A server of this format states 0.
+      state.set_retention_ms(std::max(state.retention_ms(), member.retention_ms()));
+    }
+    if (member.has_undo_period_ms()) {
+      state.set_undo_period_ms(std::max(state.undo_period_ms(), member.undo_period_ms()));
+    }
+  }
+  InitialPeriods(CollectorOptions()).StoreAll(state);
+  co_return Status();
+}
+
 Task<Result<bool>> UpgradeClaim::TryAcquire() {
-  const Result<StoredRevision> state =
-      co_await FindRevision(pool_, kCollectorStateKey, GetDeadline());
+  Result<StoredRevision> state = co_await FindRevision(pool_, kCollectorStateKey, GetDeadline());
   if (state.code() == StatusCode::kCorrupt || (state.ok() && !state->token)) {
     co_return true;  // The upgrade must precede the repair of this object.
   }
@@ -41,6 +59,13 @@ Task<Result<bool>> UpgradeClaim::TryAcquire() {
       now < change_time_ + kClaimTimeout) {
     co_await Sleep(pool_.runtime, kPollInterval);
     co_return false;
+  }
+  // A separate write would compete with the renewals, and could follow an operator's change.
+  if (pb::CollectorState value; !HasFeature(state->format_version, Feature::kPoolPeriods) &&
+                                ParseMessage(state->contents.value(), value).ok()) {
+    DEED_CO_RETURN_IF_ERROR(
+        co_await AddRecordedPeriods(pool_, member_shard_count_, value, GetDeadline()));
+    state->contents.set_value(value.SerializeAsString());
   }
   DEED_CO_ASSIGN_OR_RETURN(
       const bool is_acquired,

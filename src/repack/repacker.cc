@@ -8,6 +8,7 @@
 #include "gc/erasure_summary.h"
 #include "gc/index_lookup.h"
 #include "gc/index_root.h"
+#include "pool/pool_periods.h"
 #include "repack/arrival_relocator.h"
 #include "repack/location_table.h"
 #include "repack/relocator.h"
@@ -326,7 +327,7 @@ class LogRepacker {
             .is_provisional = indexed.count != usage.reference_count || foreign_bytes > 0,
             .data_age =
                 std::chrono::milliseconds(now_ms - std::min(now_ms, usage.oldest_commit_time_ms)),
-            .deletion_delay = std::chrono::milliseconds(state.retention_ms()) + interval_};
+            .deletion_delay = std::chrono::milliseconds(GetRetentionMs(state)) + interval_};
   }
 
   Task<Status> RepackObjects(std::vector<std::string> object_ids) {

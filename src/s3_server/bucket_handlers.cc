@@ -184,8 +184,7 @@ Task<Status> HandleListBuckets(const S3Call& call) {
     const pugi::xml_node entry = list.append_child("Bucket");
     AppendElement(entry, "Name", bucket.name);
     AppendElement(entry, "BucketRegion", kRegion);
-    // Backends keep no creation time, but clients require the element.
-    AppendElement(entry, "CreationDate", "1970-01-01T00:00:00.000Z");
+    AppendTime(entry, "CreationDate", bucket.creation_time_ms);
   }
   co_return co_await call.Respond(xml.Serialize());
 }

@@ -62,6 +62,7 @@ class S3BodyStream {
 struct S3BucketInfo {
   std::string name;
   bool is_versioned = false;
+  uint64_t creation_time_ms = 0;
 };
 
 struct S3ObjectInfo {

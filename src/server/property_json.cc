@@ -12,6 +12,9 @@ Json EncodePropertyFields(const NamespaceProperties& properties) {
   if (!properties.shard_key_delimiter.empty()) {
     json["shard_key_delimiter"] = properties.shard_key_delimiter;
   }
+  if (properties.undo_period.count() != 0) {
+    json["undo_period_ms"] = properties.undo_period.count();
+  }
   return json;
 }
 
@@ -21,7 +24,8 @@ NamespaceProperties ReadPropertyFields(FieldReader& fields) {
     fields.Fail("max_shards", fmt::format("must be 0 to {}", kMaxShardCount));
   }
   return {fields.ReadAttributes().value_or(Attributes()), static_cast<uint32_t>(max_shard_count),
-          fields.ReadOptional("shard_key_delimiter").value_or("")};
+          fields.ReadOptional("shard_key_delimiter").value_or(""),
+          std::chrono::milliseconds(fields.ReadUnsigned("undo_period_ms").value_or(0))};
 }
 
 }  // namespace deed

@@ -408,7 +408,11 @@ std::chrono::milliseconds NodeService::GetReceiptRetention() const {
 }
 
 std::chrono::milliseconds NodeService::GetCollectorRetention() const {
-  return core_.GetOptions().collector.retention;
+  return core_.GetRetention();
+}
+
+uint64_t NodeService::GetPoolCreationTimeMs() const {
+  return core_.GetPoolSettings().creation_time_ms();
 }
 
 NodeStatus NodeService::GetStatus() const {

@@ -158,6 +158,7 @@ class NodeService {
   std::chrono::milliseconds GetReceiptRetention() const;
   // Returns the least time for which the revision of a listing stays valid.
   std::chrono::milliseconds GetCollectorRetention() const;
+  uint64_t GetPoolCreationTimeMs() const;
   Task<Result<std::vector<MemberStatus>>> ListMembers(TimePoint deadline);
   Task<Result<pb::RequestReport>> SumRequestReports(TimePoint deadline);
   Task<Result<CollectorStatus>> GetCollectorStatus(TimePoint deadline);

@@ -615,7 +615,8 @@ class Restorer {
                                       (was_target_empty_ && record_.run().part_count() == 0));
     const Result<Outcome> outcome =
         co_await core_.Commit(std::move(transaction), /*caller=*/nullptr, &fence);
-    if (count > 1 && (outcome.ok() ? outcome->reason == Reason::kInvalidManifest
+    if (count > 1 && (outcome.ok() ? outcome->reason == Reason::kMemoryLimit ||
+                                         outcome->reason == Reason::kInvalidManifest
                                    : outcome.code() == StatusCode::kTooLarge)) {
       max_part_count_ = count / 2;  // The total size of the manifests exceeds a limit.
       co_return Status();

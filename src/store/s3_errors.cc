@@ -138,7 +138,15 @@ Diagnosis Diagnose(S3Operation operation, const S3Error& error) {
     return {StatusCode::kPreconditionFailed, ""};
   }
   const auto* found = std::ranges::find(kCodeDiagnoses, error.code, &CodeDiagnosis::first);
-  return found == kCodeDiagnoses.end() ? DiagnoseHttpStatus(error) : found->second;
+  if (found != kCodeDiagnoses.end()) {
+    return found->second;
+  }
+  // A store or a proxy that does not know the request gives this answer to every try.
+  if (operation == S3Operation::kGetBucketLifecycle &&
+      (error.http_status == 404 || error.http_status == 405)) {
+    return {StatusCode::kPermissionDenied, "the store or a proxy rejects this request"};
+  }
+  return DiagnoseHttpStatus(error);
 }
 
 }  // namespace

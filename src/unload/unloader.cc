@@ -72,10 +72,9 @@ RemovalIndex ClearRemovedNames(const RemovalIndex& removals) {
 class LogUnloader {
  public:
   LogUnloader(const UnloaderDependencies& node, const UnloadTuning& tuning,
-              const RepackTuning& repack_tuning, Duration retention, LogSession& session)
+              const RepackTuning& repack_tuning, LogSession& session)
       : node_(node),
         tuning_(tuning),
-        idle_timeout_(tuning.idle_timeout.value_or(retention + tuning.min_led_time)),
         session_(session),
         pool_(node.pool.CreateBackgroundAccess(node.pool.store)),
         isolator_(pool_, repack_tuning, node.own_log, node.epochs, node.holds, node.references) {}
@@ -296,15 +295,20 @@ class LogUnloader {
                               std::chrono::milliseconds(now_ms - std::min(now_ms, newest_ms)));
   }
 
+  Duration GetBaseTimeout() const {
+    return tuning_.idle_timeout.value_or(session_.retention().GetRetention() +
+                                         tuning_.min_led_time);
+  }
+
   // A table that a write has woken after a short time will probably be written again as soon. Each
   // cycle of unloading and waking costs seven store writes.
   Duration GetIdleTimeout(const ShardLeader& shard) const {
     const auto gap = shard.GetIdleTimeBeforeAdoption();
-    const bool is_written_rarely = !tuning_.idle_timeout && gap > idle_timeout_ &&
-                                   gap < kMaxWriteGapFactor * idle_timeout_ &&
+    const bool is_written_rarely = !tuning_.idle_timeout && gap > GetBaseTimeout() &&
+                                   gap < kMaxWriteGapFactor * GetBaseTimeout() &&
                                    shard.state().last_index() > shard.adoption_index() &&
                                    shard.state().part_table().GetUsage().bound_count > 0;
-    return is_written_rarely ? kAwaitedWriteGapCount * gap : idle_timeout_;
+    return is_written_rarely ? kAwaitedWriteGapCount * gap : GetBaseTimeout();
   }
 
   bool IsIdle(const ShardLeader& shard) const {
@@ -316,7 +320,7 @@ class LogUnloader {
     const NamespaceState& state = shard.state();
     const size_t step_count = state.EstimateEncodedBytes() / tuning_.timeout_step_bytes +
                               GetRunBytes(state.part_table()) / tuning_.timeout_step_run_bytes;
-    return idle_duration >= idle_timeout_ * (1 + step_count) &&
+    return idle_duration >= GetBaseTimeout() * (1 + step_count) &&
            !HasRemovedNames(state.replaced_versions()) && IsUnloadable(shard);
   }
 
@@ -479,7 +483,6 @@ class LogUnloader {
   const UnloaderDependencies& node_;
   Runtime& runtime_ = node_.pool.runtime;
   const UnloadTuning& tuning_;
-  const Duration idle_timeout_;
   LogSession& session_;
   PoolAccess pool_;
   ShardIsolator isolator_;
@@ -488,12 +491,11 @@ class LogUnloader {
 
 }  // namespace
 
-Task<> RunUnloader(UnloaderDependencies node, UnloadTuning tuning, RepackTuning repack_tuning,
-                   Duration retention) {
+Task<> RunUnloader(UnloaderDependencies node, UnloadTuning tuning, RepackTuning repack_tuning) {
   while (true) {
     co_await node.own_log.WaitUntilOpen();
     const SessionPointer session = node.own_log.GetSession();
-    LogUnloader unloader(node, tuning, repack_tuning, retention, *session);
+    LogUnloader unloader(node, tuning, repack_tuning, *session);
     TaskScope scope(node.pool.runtime);
     scope.Spawn(unloader.Run());
     scope.Spawn(unloader.RunEvictions());

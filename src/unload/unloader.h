@@ -20,8 +20,7 @@ struct UnloaderDependencies {
 };
 
 // Releases the idle shards of this node, and stores their states in their markers (S36). It opens
-// no log, and runs until it is cancelled. `retention` is the collector's.
-Task<> RunUnloader(UnloaderDependencies node, UnloadTuning tuning, RepackTuning repack_tuning,
-                   Duration retention);
+// no log, and runs until it is cancelled.
+Task<> RunUnloader(UnloaderDependencies node, UnloadTuning tuning, RepackTuning repack_tuning);
 
 }  // namespace deed

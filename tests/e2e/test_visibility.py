@@ -64,7 +64,7 @@ def test_du_and_metrics_count_parts_and_bytes_through_a_failover(start_cluster):
         for entry in expected:  # A write makes another node lead.
             nodes[0].request("DELETE", format_path(entry["namespace"], "parts", "x")).expect(412)
         check_usage(nodes)
-    wait_until(lambda: get_usage(cluster)["pool"]["reclaimable_bytes"] >= 2**21)
+    wait_until(lambda: (get_usage(cluster)["pool"]["reclaimable_bytes"] or 0) >= 2**21)
     usage = get_usage(cluster)
     assert usage["pool"]["live_bytes"] == usage["size"]
     assert usage["pool"]["stored_bytes"] >= 5 * 2**20

@@ -115,7 +115,8 @@ TEST(NamespaceListingTest, ALeaderMarksAnUnwrittenNamespaceThatLacksItsMarker) {
 }
 
 TEST(NamespaceListingTest, APageChecksAtMostAThousandUnwrittenNamespaces) {
-  sim::Cluster cluster;
+  // At the latency of S3, these reads take about as long as the page's time budget.
+  sim::Cluster cluster{{.latency = kExpressLatency}};
   sim::SimNode& node = cluster.StartNode("node");
   for (int index = 0; index < 1002; ++index) {
     ASSERT_THAT(Commit(node, {{Drop{fmt::format("t{:04}", index)}}}), IsCommitted());

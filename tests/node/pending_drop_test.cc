@@ -5,6 +5,7 @@
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
 #include "fsck/fsck.h"
+#include "gc/control.h"
 #include "leader/catalog_maintainer.h"
 #include "node/node_components.h"
 #include "repair/removed_parts.h"
@@ -36,6 +37,12 @@ class PendingDropTest : public ::testing::Test {
 
   void RunFor(Duration duration) { cluster_.scheduler().RunFor(duration); }
   uint64_t GetCounter(const std::string& name) { return cluster_.GetCounters()[name]; }
+  void SetUndoPeriod(std::chrono::milliseconds period) {
+    const uint32_t shard_count = node_->core().GetPoolSettings().member_shard_count();
+    ASSERT_TRUE(
+        node_->Run(ChangeSettings(node_->pool(), shard_count, {.undo_period = period}, kNoDeadline))
+            .ok());
+  }
   OwnLog& GetOwnLog() { return node_->core().components().own_log; }
 
   ShardLeaderPointer GetShard(const std::string& namespace_name, uint32_t number) {
@@ -477,9 +484,7 @@ TEST_F(PendingDropTest, TheFormerRunsOfAnEarlierJoinExpireIfTheyHideNoPart) {
 }
 
 TEST_F(PendingDropTest, ADropThatIsUndoneKeepsTheHiddenParts) {
-  cluster_.CloseNode(*node_);
-  cluster_.default_config().options.collector.undo_period = 8min;
-  node_ = &cluster_.StartNode("node");
+  SetUndoPeriod(8min);
   InsertParts("table", "q", 100);
   HideParts(InsertParts("table", "p", 2), /*flushes_shadows=*/true);
   const Drop drop{"table"};
@@ -494,9 +499,7 @@ TEST_F(PendingDropTest, ADropThatIsUndoneKeepsTheHiddenParts) {
 // Expected to fail: that undo leaves no trace in the shard. See
 // journal/bugs/undone_drop_forgets_hidden_parts.md.
 TEST_F(PendingDropTest, KnownBugAnUndoIntoAnotherTableKeepsHiddenPartsOnlyForTheUndoPeriod) {
-  cluster_.CloseNode(*node_);
-  cluster_.default_config().options.collector.undo_period = 8min;
-  node_ = &cluster_.StartNode("node");
+  SetUndoPeriod(8min);
   InsertParts("table", "q", 100);
   HideParts(InsertParts("table", "p", 2), /*flushes_shadows=*/true);
   const Drop drop{"table"};

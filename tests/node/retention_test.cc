@@ -1,5 +1,6 @@
 // Undo periods and retention periods do not end early (S81 to S83), on virtual time.
 #include "format/collector.pb.h"
+#include "gc/control.h"
 #include "gc/erasure_summary.h"
 #include "gc/state_register.h"
 #include "tests/node/cluster_fixture.h"
@@ -98,28 +99,15 @@ TEST_F(RetentionTest, ACommandAppliesTheUndoPeriodOfTheServers) {
   EXPECT_NEAR(drop.expiry_time_ms - drop.time_ms, kUndoPeriod.count(), 5000);
 }
 
-TEST_F(RetentionTest, TheRetentionOfAServerLastsFromItsStartUntilAfterItsStop) {
-  sim::SimNode& writer = cluster_.StartNode("writer");
-  RunFor(5s);
-  GetOptions().retention = 5min;
-  sim::SimNode& reader = cluster_.StartNode("reader");
-  EXPECT_EQ(ReadState(writer).retention_ms(), 300'000);
-  RunFor(5s);
-  const PartRequest removed = PublishAndRemove(writer);
-  cluster_.CloseNode(reader);
-  RunFor(290s);
-  EXPECT_TRUE(writer.Run(writer.Fetch(removed)).ok());
-  RunFor(2min);
-  EXPECT_EQ(ReadState(writer).retention_ms(), 1000);
-  EXPECT_EQ(writer.Run(writer.Fetch(removed)).code(), StatusCode::kExpired);
-}
-
 TEST_F(RetentionTest, APausedCollectorDoesNotDelayAGreaterRetention) {
   sim::SimNode& writer = cluster_.StartNode("writer");
   RunFor(5s);
   PauseCollector(writer);
-  GetOptions().retention = 60min;
   sim::SimNode& reader = cluster_.StartNode("reader");
+  const uint32_t shard_count = reader.core().GetPoolSettings().member_shard_count();
+  ASSERT_TRUE(
+      reader.Run(ChangeSettings(reader.pool(), shard_count, {.retention = 60min}, GetDeadline()))
+          .ok());
   const PartRequest removed = PublishAndRemove(writer);
   RunFor(1min);
   EXPECT_TRUE(reader.Run(reader.Fetch(removed)).ok());

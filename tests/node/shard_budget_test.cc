@@ -155,9 +155,9 @@ TEST_F(SourceManifestTest, TransactionThatDoesNotFitIsRefused) {
   const auto clone = [](std::string name) { return Clone{"t", name, name, "other"}; };
   const auto remove = [](std::string name) { return Remove{"t", std::move(name)}; };
   for (const int part_count : {120, kPartCount}) {
-    EXPECT_THAT(CommitForEachPart(node, part_count, rename), IsRefused(Reason::kInvalidManifest));
-    EXPECT_THAT(CommitForEachPart(node, part_count, clone), IsRefused(Reason::kInvalidManifest));
-    EXPECT_THAT(CommitForEachPart(node, part_count, remove), IsRefused(Reason::kInvalidManifest));
+    EXPECT_THAT(CommitForEachPart(node, part_count, rename), IsRefused(Reason::kMemoryLimit));
+    EXPECT_THAT(CommitForEachPart(node, part_count, clone), IsRefused(Reason::kMemoryLimit));
+    EXPECT_THAT(CommitForEachPart(node, part_count, remove), IsRefused(Reason::kMemoryLimit));
   }
   EXPECT_THAT(CommitForEachPart(node, 80, clone), IsCommitted());
   EXPECT_THAT(CommitForEachPart(node, 80, rename), IsCommitted());
@@ -201,7 +201,7 @@ TEST_F(SourceManifestTest, ReadsFromAnotherLeaderEndAtTheLimit) {
   sim::SimNode& node = StartLimitedNode();
   ASSERT_THAT(Publish(node, "other", "first"), IsCommitted());
   const auto clone = [](std::string name) { return Clone{"t", name, name, "other"}; };
-  EXPECT_THAT(CommitForEachPart(node, kPartCount, clone), IsRefused(Reason::kInvalidManifest));
+  EXPECT_THAT(CommitForEachPart(node, kPartCount, clone), IsRefused(Reason::kMemoryLimit));
   EXPECT_LT(node.core().GetStatus().counters.at("node.remote_copy_sources"), kPartCount);
   EXPECT_THAT(CommitForEachPart(node, 80, clone), IsCommitted());
 }

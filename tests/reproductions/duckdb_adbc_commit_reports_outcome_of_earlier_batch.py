@@ -40,7 +40,7 @@ from _duckdb_helpers import DUCKDB_PYTHON_PATH, EXTENSION_PATH, DuckdbProcess
 
 findings = []
 with Deployment() as deployment:
-    options = f"TYPE deed, ENDPOINT '{deployment.endpoint}', PEER_LISTEN '127.0.0.1:0'"
+    options = f"TYPE deed, CREATE_POOL, ENDPOINT '{deployment.endpoint}', PEER_LISTEN '127.0.0.1:0'"
     options += ", TIMEOUT '10s'"
     arguments = [f"ATTACH 's3://deed/pool' AS db ({options})", str(deployment.processes[0].pid)]
     output = subprocess.check_output(

@@ -75,7 +75,7 @@ with Deployment() as deployment:
     require_success("ConnectionInit", connection, database)
     for sql in [
         f"LOAD '{EXTENSION_PATH}'",
-        f"ATTACH 's3://deed/pool' AS db (TYPE deed, ENDPOINT '{deployment.endpoint}', "
+        f"ATTACH 's3://deed/pool' AS db (TYPE deed, CREATE_POOL, ENDPOINT '{deployment.endpoint}', "
         "PEER_LISTEN '127.0.0.1:0')",
         "USE db",
     ]:

@@ -94,7 +94,8 @@ with Deployment() as deployment:
         connections = [open_connection(database), open_connection(database)]
         for sql in [
             f"LOAD '{EXTENSION_PATH}'",
-            f"ATTACH 's3://deed/pool' AS db (TYPE deed, ENDPOINT '{deployment.endpoint}', "
+            f"ATTACH 's3://deed/pool' AS db (TYPE deed, CREATE_POOL, "
+            f"ENDPOINT '{deployment.endpoint}', "
             "PEER_LISTEN '127.0.0.1:0', TIMEOUT '2s')",
             "USE db",
             f"CREATE TABLE {table} (id INT)",

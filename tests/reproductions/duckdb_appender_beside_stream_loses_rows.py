@@ -43,7 +43,9 @@ def main():
         command += [f"-L{DUCKDB_DIRECTORY}/lib", "-lduckdb", f"-Wl,-rpath,{DUCKDB_DIRECTORY}/lib"]
         command += ["-Wl,--allow-shlib-undefined", "-o", program]
         subprocess.run(command, input=PROGRAM, text=True, check=True, timeout=300)
-        options = f"TYPE deed, ENDPOINT '{deployment.endpoint}', PEER_LISTEN '127.0.0.1:0'"
+        options = (
+            f"TYPE deed, CREATE_POOL, ENDPOINT '{deployment.endpoint}', PEER_LISTEN '127.0.0.1:0'"
+        )
         setup = f"LOAD '{EXTENSION_PATH}'; ATTACH 's3://deed/pool' AS db ({options}); USE db"
         command = [program, setup] + ([] if IS_CONTROL else ["FROM range(10000000)"])
         result = subprocess.run(command, env=deployment.environment, check=False, timeout=120)

@@ -96,7 +96,7 @@ with Deployment() as deployment:
     database = open_database()
     connection = create_handle(library.duckdb_connect, database)
     setup_sql = (
-        f"LOAD '{EXTENSION_PATH}'; ATTACH 's3://deed/pool' AS db (TYPE deed, ENDPOINT "
+        f"LOAD '{EXTENSION_PATH}'; ATTACH 's3://deed/pool' AS db (TYPE deed, CREATE_POOL, ENDPOINT "
         f"'{deployment.endpoint}', PEER_LISTEN '127.0.0.1:0', TIMEOUT '{TIMEOUT_S}s');"
         + "".join(f"CREATE TABLE db.{table} (id INT);" for table in FAULTS_BY_TABLE)
     )

@@ -47,7 +47,7 @@ with Deployment() as deployment:
     library.duckdb_open_ext(None, ctypes.byref(database), config, None)
     library.duckdb_connect(database, ctypes.byref(connection))
     execute_sql(
-        f"LOAD '{EXTENSION_PATH}'; ATTACH 's3://deed/pool' AS db (TYPE deed, "
+        f"LOAD '{EXTENSION_PATH}'; ATTACH 's3://deed/pool' AS db (TYPE deed, CREATE_POOL, "
         f"ENDPOINT '{deployment.endpoint}', PEER_LISTEN '127.0.0.1:0'); USE db"
     )
     execute_sql(BEGIN_SQL)

@@ -47,7 +47,7 @@ with Deployment() as deployment:
     process.run_sql("CREATE TABLE staging AS SELECT 1 AS id; CREATE TABLE events AS FROM staging")
     attach_sql = (
         f"ATTACH 's3://deed/pool' AS db "
-        f"(TYPE deed, ENDPOINT '{deployment.endpoint}', PEER_LISTEN '127.0.0.1:0')"
+        f"(TYPE deed, CREATE_POOL, ENDPOINT '{deployment.endpoint}', PEER_LISTEN '127.0.0.1:0')"
     )
     client = subprocess.run(
         [

@@ -55,7 +55,7 @@ with Deployment() as deployment:
     process.run_sql("CREATE TABLE payments (id INT)")
     attach_sql = (
         f"ATTACH 's3://deed/pool' AS db "
-        f"(TYPE deed, ENDPOINT '{deployment.endpoint}', PEER_LISTEN '127.0.0.1:0')"
+        f"(TYPE deed, CREATE_POOL, ENDPOINT '{deployment.endpoint}', PEER_LISTEN '127.0.0.1:0')"
     )
     client = subprocess.run(
         [

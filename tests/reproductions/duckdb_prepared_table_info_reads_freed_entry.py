@@ -34,7 +34,7 @@ with Deployment() as deployment:
     database = "memory" if IS_CONTROL else "db"
     create_sql = f"USE {database}; CREATE OR REPLACE TABLE visits (day DATE, page VARCHAR)"
     attach_sql = (
-        f"ATTACH 's3://deed/pool' AS db (TYPE deed, ENDPOINT '{deployment.endpoint}', "
+        f"ATTACH 's3://deed/pool' AS db (TYPE deed, CREATE_POOL, ENDPOINT '{deployment.endpoint}', "
         "PEER_LISTEN '127.0.0.1:0')"
     )
     setup_sql = (

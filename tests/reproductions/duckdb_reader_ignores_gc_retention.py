@@ -31,7 +31,7 @@ with Deployment() as deployment:
                 deployment, "GC_RETENTION '1h'", *([] if IS_CONTROL else [option])
             )
         except SqlError as error:
-            if "gc_retention" not in str(error).lower():
+            if "deed settings set" not in str(error):
                 raise
     time.sleep(5)
     for reader in readers.values():

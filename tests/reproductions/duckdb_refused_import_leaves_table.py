@@ -16,7 +16,7 @@ IMPORT_COMMAND = ".import --csv users.csv users"
 
 def run_shell(deployment, *commands):
     setup_sql = f"""SET autoinstall_known_extensions = false; LOAD '{EXTENSION_PATH}';
-        ATTACH 's3://deed/pool' AS db (TYPE deed, ENDPOINT '{deployment.endpoint}',
+        ATTACH 's3://deed/pool' AS db (TYPE deed, CREATE_POOL, ENDPOINT '{deployment.endpoint}',
             PEER_LISTEN '127.0.0.1:0'); USE db"""
     arguments = [text for command in (setup_sql, *commands) for text in ("-c", command)]
     return subprocess.run(

@@ -45,7 +45,7 @@ for line in sys.stdin:
 
 def start_client(deployment):
     attach_sql = (
-        f"ATTACH 's3://deed/pool' AS db (TYPE deed, ENDPOINT '{deployment.endpoint}', "
+        f"ATTACH 's3://deed/pool' AS db (TYPE deed, CREATE_POOL, ENDPOINT '{deployment.endpoint}', "
         "PEER_LISTEN '127.0.0.1:0', TIMEOUT '3s'); USE db"
     )
     method = "execute" if IS_CONTROL else "relation"

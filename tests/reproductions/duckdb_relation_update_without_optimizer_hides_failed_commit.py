@@ -41,7 +41,7 @@ for line in sys.stdin:
 
 def start_client(deployment, setting_sql):
     setup_sql = (
-        f"ATTACH 's3://deed/pool' AS db (TYPE deed, ENDPOINT '{deployment.endpoint}', "
+        f"ATTACH 's3://deed/pool' AS db (TYPE deed, CREATE_POOL, ENDPOINT '{deployment.endpoint}', "
         f"PEER_LISTEN '127.0.0.1:0'); USE db; {'' if IS_CONTROL else setting_sql}"
     )
     client = subprocess.Popen(

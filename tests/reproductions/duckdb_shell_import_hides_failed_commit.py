@@ -28,7 +28,8 @@ for fault in ("conflict", "outage"):
         os.mkfifo(pipe_path)
         setup_sql = (
             f"SET autoinstall_known_extensions = false; LOAD '{EXTENSION_PATH}';"
-            f"ATTACH 's3://deed/pool' AS db (TYPE deed, ENDPOINT '{deployment.endpoint}', "
+            f"ATTACH 's3://deed/pool' AS db (TYPE deed, CREATE_POOL, "
+            f"ENDPOINT '{deployment.endpoint}', "
             "PEER_LISTEN '127.0.0.1:0', TIMEOUT '3s'); USE db"
         )
         arguments = ["-unsigned", "-bail", "-c", setup_sql, "-c", ".import --csv rows.csv events"]

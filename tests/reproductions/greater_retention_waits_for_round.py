@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""The greatest `gc-retention` of the running servers has no effect until a round commits, so none
-while the collector is paused.
+"""A greater `gc-retention` has no effect until a round commits, so none while the collector is
+paused.
 
 With --control, one round commits before the pause.
 """
@@ -17,6 +17,7 @@ with Deployment() as deployment:
     wait_until(lambda: deployment.get_committed_round() > 0, "the first round")
     if "--control" not in sys.argv:
         deployment.run_command("gc", "pause")
+    deployment.run_command("settings", "set", "--gc-retention", "3600")
     reader = deployment.start_node("reader", "--gc-retention", "3600", "--gc-interval", "0.5")
     if "--control" in sys.argv:
         deployment.run_command("gc", "run", "--rounds", "2")

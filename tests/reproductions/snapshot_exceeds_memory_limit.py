@@ -25,7 +25,7 @@ with Deployment() as deployment:
         for name in ("server-0", "server-1")
     ]
     split_namespace(nodes, "table")
-    for index, expected_reason in enumerate(() if IS_CONTROL else (None, "invalid_manifest")):
+    for index, expected_reason in enumerate(() if IS_CONTROL else (None, "memory_limit")):
         store_parts_with_attributes(Connection(nodes[0]), 10_000)
         outcome = send_snapshot(Connection(nodes[1]), f"copy_{index}")
         if outcome.get("reason") != expected_reason:

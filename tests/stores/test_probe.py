@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from fault_proxy import ProxyHandler, start_fault_proxy
-from harness import BINARY_DIRECTORY, run_deed
+from harness import BINARY_DIRECTORY, run_deed, run_node
 from minio import ACCESS_KEY_ID, SECRET_ACCESS_KEY, LocalStore, start_minio
 from seaweedfs import start_seaweedfs
 from signed_request import list_objects
@@ -145,6 +145,24 @@ def test_denied_lifecycle_rules_need_an_option(tmp_path):
         report = run_deed("probe", endpoint, "--json", env=env).stdout
         assert b"lifecycle rules cannot be read" in report
         assert b"versioning cannot be read" in report
+
+
+@pytest.mark.parametrize(("status", "code"), [(405, "MethodNotAllowed"), (404, "NotFound")])
+def test_node_does_not_wait_for_a_store_without_the_lifecycle_request(tmp_path, status, code):
+    class RejectingHandler(ProxyHandler):
+        def forward_request(self, body):
+            if self.path.endswith("?lifecycle="):
+                return status, [], f"<Error><Code>{code}</Code></Error>".encode()
+            return super().forward_request(body)
+
+    flag = "--accept-unreadable-lifecycle"
+    with start_emulator() as store, start_fault_proxy(store.endpoint, 0) as proxy:
+        proxy.RequestHandlerClass = RejectingHandler
+        arguments = ["--server-id=a", "--listen=127.0.0.1:0", f"--endpoint={proxy.endpoint}"]
+        env = store.env | POOL
+        assert flag.encode() in run_deed("node", *arguments, env=env, exit_code=1).stderr
+        with run_node(tmp_path / "node.log", *arguments, flag, env=env) as node:
+            node.publish("events", "part", {"a": b"1"}).expect(200)
 
 
 @pytest.mark.parametrize("storage_class", ["INTELLIGENT_TIERING", "ONEZONE_IA"])

@@ -159,6 +159,7 @@ class SetProperties:
     _: KW_ONLY
     max_shards: int | None = None
     shard_key_delimiter: str | None = None
+    undo_period_ms: int | None = None
     if_version: str | None = None
     overwrite: bool = False
 

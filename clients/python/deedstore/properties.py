@@ -13,6 +13,7 @@ class Properties:
     attributes: Mapping[str, str | bytes] = field(hash=False)
     max_shards: int | None = None
     shard_key_delimiter: str | None = None
+    undo_period_ms: int | None = None
 
 
 def decode_properties(body: dict[str, Any]) -> Properties:
@@ -21,4 +22,5 @@ def decode_properties(body: dict[str, Any]) -> Properties:
         decode_attributes(body["attributes"]),
         body.get("max_shards"),
         body.get("shard_key_delimiter"),
+        body.get("undo_period_ms"),
     )

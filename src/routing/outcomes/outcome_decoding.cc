@@ -25,6 +25,10 @@ Reason GetReason(pb::Receipt::Refusal refusal) {
       return Reason::kInvalidManifest;
     case pb::Receipt::DELIMITER_IN_USE:
       return Reason::kDelimiterInUse;
+    case pb::Receipt::MEMORY_LIMIT:
+      return Reason::kMemoryLimit;
+    case pb::Receipt::READ_ONLY:
+      return Reason::kReadOnly;
     default:
       return Reason::kNone;
   }

@@ -79,6 +79,10 @@ Status ValidateProperties(const pb::Mutation& mutation) {
     return MakeError(StatusCode::kInvalidArgument, "max_shards is {}; it must be 0 to {}",
                      properties.max_shard_count(), kMaxShardCount);
   }
+  if (properties.undo_period_ms() > kMaxPeriodMs) {
+    return MakeError(StatusCode::kInvalidArgument, "undo_period_ms is {}; it must be 0 to {}",
+                     static_cast<int64_t>(properties.undo_period_ms()), kMaxPeriodMs);
+  }
   if (!properties.shard_key_delimiter().empty()) {
     DEED_RETURN_IF_ERROR(ValidateName("shard_key_delimiter", properties.shard_key_delimiter(),
                                       kMaxShardKeyDelimiterBytes));

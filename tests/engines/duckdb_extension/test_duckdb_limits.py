@@ -24,9 +24,9 @@ def test_transient_checkpoint_removes_an_expired_pause(attach):
     assert process.run_sql("SELECT count(DISTINCT __deed_part_index), sum(id) FROM u") == [[1, 10]]
 
 
-@pytest.mark.parametrize("option", ["READ_ONLY", "TRANSIENT true"])
+@pytest.mark.parametrize("option", ["READ_ONLY", "TRANSIENT true", "BACKGROUND_MERGES true"])
 def test_retention_is_refused_where_it_has_no_effect(attach, option):
-    with pytest.raises(SqlError, match="has no effect"):
+    with pytest.raises(SqlError, match="deed settings set"):
         attach(option, "GC_RETENTION '1h'")
 
 
