@@ -3,6 +3,8 @@
 import json
 import threading
 import time
+import urllib.error
+from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
@@ -28,7 +30,8 @@ class Coordinator:
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 body = bodies.get(self.path, b"[]")
-                self.send_response_only(200)
+                is_own_run = self.path.startswith(f"/{run_name}/")
+                self.send_response_only(HTTPStatus.OK if is_own_run else HTTPStatus.GONE)
                 self.send_header("Content-Length", str(len(body)))
                 self.end_headers()
                 self.wfile.write(body)
@@ -59,6 +62,8 @@ class Coordinator:
     def _has_ended(self, host: Host) -> bool:
         try:
             return bool(self._fetch_value("finished", host))
+        except urllib.error.HTTPError:  # The host has started its next run.
+            return True
         except OSError as error:
             return isinstance(getattr(error, "reason", None), ConnectionRefusedError)
 
