@@ -35,8 +35,8 @@ LogOptions DrawLogOptions(RandomSource& random) {
   VarySize(random, log.flush_bytes, 1, 8192);
   VarySize(random, log.max_segment_metadata_bytes, 1, 4096);
   log.flush_wait_factor = random.DrawLogUniform(0.1, 16);
-  log.max_flush_interval_fraction = random.DrawLogUniform(0.05, 2);
-  log.max_unrepeated_flush_interval_fraction = 2 * log.max_flush_interval_fraction;
+  const double fraction = random.DrawLogUniform(0.05, 2);
+  log.max_flush_interval_fractions = {2 * fraction, 1.5 * fraction, fraction, fraction};
   log.repeat_distance = random.DrawInteger(0, kMaxRepeatDistance);
   log.min_overlap_count = random.DrawOneOf({0, 0, 1, 4});
   VarySize(random, log.max_repeated_bytes, 64, 8192);
@@ -140,6 +140,7 @@ NodeTuning DrawTuning(RandomSource& random) {
   }
   if (random.DrawBool(0.3)) {  // The simulated links have no queues, so this forces packs.
     tuning.admission.min_spare_headroom = 100;
+    tuning.admission.busy_bytes_per_second = 1;
     tuning.admission.min_pack_delay = -60min;
     tuning.admission.max_busy_inline_bytes = 0;
     tuning.admission.max_busy_inline_merge_bytes = 0;

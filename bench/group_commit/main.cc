@@ -130,7 +130,7 @@ int main(int argc, char** argv) {
   app.add_option("--flush-bytes", options.log.flush_bytes);
   app.add_option("--flush-wait-factor", options.log.flush_wait_factor);
   app.add_option("--min-flush-interval-fraction", options.log.min_flush_interval_fraction);
-  app.add_option("--max-flush-interval-fraction", options.log.max_flush_interval_fraction);
+  app.add_option("--max-flush-interval-fractions", options.log.max_flush_interval_fractions);
   app.add_option("--repeat-distance", options.log.repeat_distance)
       ->check(CLI::Range(0U, deed::kMaxRepeatDistance));
   app.add_option("--max-repeated-bytes", options.log.max_repeated_bytes);

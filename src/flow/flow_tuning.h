@@ -53,7 +53,9 @@ struct FlowTuning {
   double headroom_decrease_factor = 0.8;
   double headroom_per_second = 1.0 / 16;
   double headroom_per_timely_call = 0.0015;
+  // The link is spare above this headroom. A node that sends less than this rate needs less.
   double min_spare_headroom = 0.25;
+  double busy_bytes_per_second = 12 << 20;
   // A write of this size is slow if it takes twice as long as small requests and its size explain.
   size_t min_large_request_bytes = size_t{128} << 10;
   // The link is congested while the slow writes outnumber the others by this count.

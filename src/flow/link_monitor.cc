@@ -1,10 +1,12 @@
 #include "flow/link_monitor.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace deed {
 
 void LinkMonitor::RecordCall(TimePoint now, Path& path, Duration transit, size_t size_bytes) {
+  RecordTraffic(now, size_bytes);
   path.max_transit.Record(now, transit);
   if (&path != slowest_path_) {
     second_transit_.Record(now, std::min(transit, slowest_transit_.Get(now)));
@@ -40,7 +42,18 @@ void LinkMonitor::UpdateHeadroom(TimePoint now, Duration transit) {
   }
 }
 
+void LinkMonitor::RecordTraffic(TimePoint now, size_t size_bytes) {
+  bytes_per_second_ =
+      GetBytesPerSecond(now) + static_cast<double>(size_bytes) * (1.0s / tuning_.queue_lifetime);
+  traffic_time_ = now;
+}
+
+double LinkMonitor::GetBytesPerSecond(TimePoint now) const {
+  return bytes_per_second_ * std::exp(1.0 * (traffic_time_ - now) / tuning_.queue_lifetime);
+}
+
 void LinkMonitor::RecordWrite(TimePoint now, Duration latency, size_t size_bytes) {
+  RecordTraffic(now, size_bytes);
   if (size_bytes < tuning_.min_large_request_bytes) {
     small_writes_.Record(latency, size_bytes);
     return;
@@ -71,8 +84,11 @@ LinkState LinkMonitor::GetState(TimePoint now) const {
   if (AreWritesSlow(now)) {
     return LinkState::kCongested;
   }
-  return GetTransitHeadroom(now) < tuning_.min_spare_headroom ? LinkState::kBusy
-                                                              : LinkState::kSpare;
+  // Scheduling noise lowers the headroom of an idle link too, but leaves enough for few bytes.
+  const double required_headroom =
+      tuning_.min_spare_headroom *
+      std::min(1.0, GetBytesPerSecond(now) / tuning_.busy_bytes_per_second);
+  return GetTransitHeadroom(now) < required_headroom ? LinkState::kBusy : LinkState::kSpare;
 }
 
 LinkState LinkMonitor::GetPathState(TimePoint now, const Path* path) const {
@@ -97,6 +113,16 @@ double LinkMonitor::GetHeadroom(TimePoint now) const {
   return AreWritesSlow(now) || HasStandingQueue(now)
              ? 0
              : std::min(store_headroom, GetTransitHeadroom(now));
+}
+
+// The full headroom is worth half a base latency, which a brownout raises and a queue does not. The
+// headroom follows the slowest calls, but one copy gains more than it costs until most calls wait.
+Duration LinkMonitor::GetSpareTime(TimePoint now) const {
+  const double headroom = GetHeadroom(now);
+  const auto time = std::chrono::duration_cast<Duration>(headroom * GetBaseLatency() / 2);
+  const bool are_most_calls_timely =
+      headroom > 0 && queue_delays_.median() <= tuning_.max_queue_delay;
+  return are_most_calls_timely ? std::max(time, tuning_.max_queue_delay) : time;
 }
 
 // Small writes may be rare, so reads stand in for them. On S3 they take 0.4 times as long.

@@ -54,11 +54,15 @@ class LinkMonitor {
   Duration GetTailTransit(TimePoint now) const { return second_transit_.Get(now); }
   // Returns the same signal as a number: 1 without any queue, and 0 for a congested link.
   double GetHeadroom(TimePoint now) const;
+  // Returns the time for which the optional bytes of one write may occupy the link.
+  Duration GetSpareTime(TimePoint now) const;
   // Returns the latency of a write that meets no queue.
   Duration GetBaseLatency() const;
 
  private:
   void UpdateHeadroom(TimePoint now, Duration transit);
+  void RecordTraffic(TimePoint now, size_t size_bytes);
+  double GetBytesPerSecond(TimePoint now) const;
   bool AreWritesSlow(TimePoint now) const;
   double GetTransitHeadroom(TimePoint now) const;
 
@@ -67,6 +71,9 @@ class LinkMonitor {
   double headroom_ = 1;  // At `decrease_time_`.
   TimePoint decrease_time_;
   RecentMinimum min_transit_{tuning_.min_transit_lifetime};
+
+  double bytes_per_second_ = 0;  // Of this node's calls and writes, at `traffic_time_`.
+  TimePoint traffic_time_;
 
   LatencyTracker queue_delays_{Duration::zero()};
   TimePoint queue_end_time_ = TimePoint::min();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -40,10 +41,9 @@ struct LogOptions {
   // larger batches. See journal/group-commit.md.
   double flush_wait_factor = 3;
   double min_flush_interval_fraction = 0.15;
-  double max_flush_interval_fraction = 0.43;
-  // The upper limit of a busy log that cannot repeat its segments. Its records wait for the slowest
-  // of several writes, so more writes would only add cost.
-  double max_unrepeated_flush_interval_fraction = 0.9;
+  // By the repeat distance; a log that is not busy has the last. With fewer repeats, a record waits
+  // for the slowest of several writes, so more writes would mainly add cost.
+  std::array<double, kMaxRepeatDistance + 1> max_flush_interval_fractions = {0.9, 0.6, 0.43, 0.43};
   // A busy log repeats each unproven segment in this many later ones, with at most
   // `max_repeated_bytes` of copies in each. See
   // journal/repeated-segments.md.

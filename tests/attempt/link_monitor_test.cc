@@ -29,6 +29,26 @@ TEST(LinkMonitorTest, FallsWithTheShareOfDelayedCallsAndRecovers) {
   EXPECT_EQ(link.GetHeadroom(now + 20s), 1);
 }
 
+TEST(LinkMonitorTest, OneCopyFitsUntilMostCallsWait) {
+  LinkMonitor link(kLinkTuning);
+  TimePoint now;
+  EXPECT_GT(link.GetSpareTime(now), kLinkTuning.max_queue_delay);
+  RunCalls(link, now, 3, 10ms);
+  EXPECT_EQ(link.GetSpareTime(now), kLinkTuning.max_queue_delay);
+  RunCalls(link, now, 1, 10ms);
+  EXPECT_LT(link.GetSpareTime(now), 1ms);
+}
+
+TEST(LinkMonitorTest, DelayedCallsMakeOnlyALinkWithMuchTrafficBusy) {
+  LinkMonitor link(kLinkTuning);
+  TimePoint now;
+  RunCalls(link, now, 5, 20ms);
+  link.RecordWrite(now, 60ms, size_t{512} << 10);
+  EXPECT_EQ(link.GetState(now), LinkState::kSpare);
+  link.RecordWrite(now, 200ms, size_t{12} << 20);
+  EXPECT_EQ(link.GetState(now), LinkState::kBusy);
+}
+
 TEST(LinkMonitorTest, LongerPathBecomesTheBase) {
   LinkMonitor link(kLinkTuning);
   TimePoint now;

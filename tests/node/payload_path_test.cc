@@ -16,6 +16,7 @@ class PayloadPathTest : public ::testing::Test {
     FlowTuning& tuning = cluster_.default_config().tuning.admission;
     if (path_state == LinkState::kBusy) {  // No headroom suffices, and no queue is short.
       tuning.min_spare_headroom = 2;
+      tuning.busy_bytes_per_second = 1;
       tuning.min_pack_delay = -60min;
     } else if (path_state == LinkState::kCongested) {  // Any large write congests the link.
       tuning.min_slow_write_count = 0;

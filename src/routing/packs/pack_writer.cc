@@ -16,6 +16,8 @@ namespace {
 // An erasure waits for a held pack, so it must stay short.
 constexpr Duration kPackReusePeriod = 10s;
 constexpr size_t kMaxSharedPackBytes = size_t{8} << 20;
+// The time between two packs of each PackQueue, in median write latencies.
+constexpr std::array kPackIntervals = {0.5, 2.5};
 
 Status MakeTimeoutError() { return {StatusCode::kUnavailable, "the pack is not stored yet"}; }
 
@@ -131,7 +133,8 @@ Task<> PackWriter::RunPack(PackQueue queue, PackPointer pack) {
   Result<Permit> permit = co_await pool_.controller->writes().Acquire(Priority::kData, deadline);
   state.next_close_time =
       runtime_.GetTime() +
-      std::min(pool_.control_writes.latency.median() / (queue == PackQueue::kForeground ? 2 : 1),
+      std::min(std::chrono::duration_cast<Duration>(pool_.control_writes.latency.median() *
+                                                    kPackIntervals.at(std::to_underlying(queue))),
                tuning_.pack_timeout / 4);
   if (state.open_pack == pack) {
     state.open_pack = nullptr;
