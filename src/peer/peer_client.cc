@@ -261,6 +261,11 @@ void PeerClient::RecordPosition(Peer& peer, const pb::Request& request, const pb
   }
 }
 
+bool PeerClient::HasSpareBandwidth() const {
+  return pool_.cpu_load->IsScarce(runtime_.GetTime()) ||
+         pool_.controller->GetLinkState() == LinkState::kSpare;
+}
+
 LinkState PeerClient::GetPathState(const std::string& address) {
   const TimePoint now = runtime_.GetTime();
   // The delays of this thread count as transit, and packs would add to its work.

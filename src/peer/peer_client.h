@@ -64,6 +64,8 @@ class PeerClient {
   bool IsNetworkCongested() const { return GetTailTransit() > tuning_.ping_timeout; }
   // Returns the state of the path to the leader at `address`, which is empty for this node.
   LinkState GetPathState(const std::string& address);
+  // Returns false if this node's link has any queue that fewer bytes would shorten.
+  bool HasSpareBandwidth() const;
 
   // Records a process that a verified peer has verified in turn (S25).
   void AddVerifiedProcess(const std::string& address, uint64_t process_id);

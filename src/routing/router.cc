@@ -153,10 +153,12 @@ Task<Result<pb::Reply>> Router::RepeatCallerChecks(PeerRequest& request, Try sen
 }
 
 LeaderPath Router::GetLeaderPath(const std::optional<Route>& route, const PeerRequest& request) {
+  const bool has_spare_bandwidth = peers_.HasSpareBandwidth();
   if (!route) {
-    return {.state = peers_.GetPathState(""), .is_local = true};
+    return {peers_.GetPathState(""), has_spare_bandwidth, /*is_local=*/true};
   }
   return {.state = peers_.GetPathState(route->address),
+          .has_spare_bandwidth = has_spare_bandwidth,
           .exceeds_inline_limit =
               admission_.GetWindow(GetFlow(request))->ExceedsInlineLimit(request.payload.size())};
 }

@@ -22,6 +22,7 @@ struct PayloadTraits {
 // What the origin of an operation knows about the path to its leader.
 struct LeaderPath {
   LinkState state = LinkState::kSpare;
+  bool has_spare_bandwidth = true;    // Unlike `state`, this counts a short queue too.
   bool is_local = false;              // The origin is the leader.
   bool exceeds_inline_limit = false;  // The leader has asked for no payload of this size.
 };
