@@ -10,3 +10,6 @@ The target had the first of the two records of its intent, so the repair did not
 **Failed attempt.** A pending transfer that lacks staged parts was counted as divided. The repair then copied the parts of the one intact removal, but not those two, since it takes copies only from the records of removals. The change was not kept.
 
 **Test.** `KnownBugAnExchangeWithLostRecordsOnBothSidesLosesParts` runs that seed, and is skipped if the seed no longer reaches the bug.
+
+**A related case**, also open, is seed 2096 at 1cca64d2. All intents and the decision of the exchange are intact, but one shard has lost the resolution of an earlier removal. The repair completes the exchange, and the next
+leader then resolves the earlier intent again, which removes two parts that the exchange has brought. The cause was read from the trace, and has no test.
