@@ -232,7 +232,8 @@ class OperationIdWorkload final : public Workload {
       }
       if (outcome.ok()) {
         const std::string& home = outcome->home_namespace;
-        reporter_.Check(id.IsAligned() ? id.PermitsHome(home) : home.empty() != is_committed,
+        reporter_.Check(id.IsAligned() ? id.PermitsHome(home)
+                                       : home.empty() == (outcome->reason == Reason::kAborted),
                         "S111: operation {} was reported {} with home \"{}\"", id.ToString(),
                         GetOutcomeName(outcome->kind), home);
       }
