@@ -32,6 +32,9 @@ def test_python_example(previous_source_directory, cluster, namespace):
 def test_python_client_passes_its_own_tests(previous_source_directory, tmp_path):
     command = (sys.executable, "-m", "pytest", f"--basetemp={tmp_path}", "tests/python_client")
     env = {"DEED_BIN_DIR": str(BINARY_DIRECTORY.resolve())}
+    if previous_source_directory.name == "release-0.6":
+        run_command(*command, env=env, cwd=previous_source_directory)
+        return
     # Finishing an open upload now needs `put_numbers`, which is an upgrade step in the changelog.
     open_upload_tests = "tests/python_client/test_open_upload_calls.py"
     run_command(*command, f"--ignore={open_upload_tests}", env=env, cwd=previous_source_directory)
