@@ -28,7 +28,8 @@ inline void DrawCatalogTuning(RandomSource& random, NodeConfig& node) {
   VarySize(random, catalog.runs.run_bytes, 256, 4096);
   VarySize(random, catalog.runs.filter_bits_per_key, 1, 10);
   catalog.compaction = {.merge_width = random.DrawSize(2, 8),
-                        .min_class_bytes = random.DrawSize(64, 4096)};
+                        .min_class_bytes = random.DrawSize(64, 4096),
+                        .min_excised_count = 1 + catalog.flush_bytes % 3};
 }
 
 }  // namespace deed::sim

@@ -57,7 +57,8 @@ class TransferScenario {
     catalog.flush_bytes = random_.DrawBool(0.9) ? random_.DrawSize(1, 4096) : catalog.flush_bytes;
     catalog.runs.run_bytes = random_.DrawSize(512, 65'536);
     catalog.compaction = {.merge_width = random_.DrawSize(2, 8),
-                          .min_class_bytes = random_.DrawSize(64, 4096)};
+                          .min_class_bytes = random_.DrawSize(64, 4096),
+                          .min_excised_count = 1 + catalog.flush_bytes % 3};
   }
 
   SeedResult Run() {
@@ -105,6 +106,13 @@ class TransferScenario {
   void InjectFault() {
     SimNode*& node = random_.DrawElement(nodes_);
     const std::string server_id = node->address();
+    if (random_.DrawBool(0.2)) {  // Both of its clocks are ahead, so it corrects neither.
+      const Duration error = random_.DrawDuration(0s, 4s);
+      node->runtime().ShiftWallClock(
+          error - 1ms * static_cast<int64_t>(node->runtime().GetWallTimeMs() -
+                                             cluster_.runtime().GetWallTimeMs()));
+      node->store().SetClockError(error);
+    }
     if (random_.DrawBool(0.4)) {
       cluster_.network().SetOptions({.reset_probability = 0.02,
                                      .delay_probability = 0.05,
@@ -205,6 +213,34 @@ class TransferWorkload final : public Workload {
       reader.tasks().Spawn(FollowFeed(reader, DrawNamespace()));
     } else {
       reader.tasks().Spawn(ReadNamespace(reader, DrawNamespace()));
+    }
+    if (random_.DrawBool(0.1)) {
+      node.tasks().Spawn(CheckCommitTime(node, DrawNamespace()));
+    }
+  }
+
+  // S260: a put follows each version that its namespace has had under that name, from any table.
+  Task<> CheckCommitTime(SimNode& node, std::string namespace_name) {
+    const std::string name = fmt::format("{}clock", kScratchPrefix);
+    uint64_t& max_time_ms = max_commit_times_ms_[namespace_name];
+    if (const Result<Part> part = co_await node.core().Resolve({namespace_name, name, {}, 5s});
+        part.ok()) {
+      max_time_ms = std::max(max_time_ms, part->info.commit_time_ms);
+    }
+    const uint64_t min_time_ms = max_time_ms;
+    const Put put{
+        .namespace_name = namespace_name, .name = name, .overwrite = true, .is_empty = true};
+    const Result<Outcome> outcome = co_await node.core().Commit({{put}, {}, 10s});
+    if (!outcome.ok() || outcome->parts.empty()) {
+      co_return;
+    }
+    if (const Result<Part> part =
+            co_await node.core().Resolve({namespace_name, name, outcome->parts[0].version, 5s});
+        part.ok()) {
+      reporter_.Check(part->info.commit_time_ms >= min_time_ms,
+                      "S260: the commit time of {}/{} falls from {} to {}", namespace_name, name,
+                      min_time_ms, part->info.commit_time_ms);
+      max_time_ms = std::max(max_time_ms, part->info.commit_time_ms);
     }
   }
 
@@ -405,6 +441,7 @@ class TransferWorkload final : public Workload {
   }
 
   size_t row_count_ = 0;
+  std::map<std::string, uint64_t> max_commit_times_ms_;  // By namespace.
   TransferOracle oracle_{reporter_};
 };
 

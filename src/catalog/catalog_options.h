@@ -15,6 +15,8 @@ struct CompactionOptions {
   // This many adjacent tiers of one size class merge into one. The classes grow by this factor.
   size_t merge_width = 8;
   uint64_t min_class_bytes = uint64_t{64} << 10;
+  // A range with fewer dead names is not worth the rewrite of the runs at its ends (S263).
+  uint64_t min_excised_count = 8192;
 };
 
 }  // namespace deed

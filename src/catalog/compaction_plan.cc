@@ -33,14 +33,16 @@ size_t GetSizeClass(uint64_t size_bytes, const CompactionOptions& options) {
 
 }  // namespace
 
+bool HasNarrowedRun(std::span<const CatalogTier> tiers) {
+  return std::ranges::any_of(
+      tiers, [](const CatalogTier& tier) { return std::ranges::any_of(tier.runs, IsNarrowedRun); });
+}
+
 std::span<const CatalogTier> SelectCompaction(std::span<const CatalogTier> tiers,
                                               uint64_t max_busy_tier,
                                               const CompactionOptions& options) {
   DEED_CHECK(options.merge_width >= 2);
-  const auto is_narrowed = [](const CatalogTier& tier) {
-    return std::ranges::any_of(tier.runs, IsNarrowedRun);
-  };
-  if (max_busy_tier == 0 && (IsMostlyRemoved(tiers) || std::ranges::any_of(tiers, is_narrowed))) {
+  if (max_busy_tier == 0 && (IsMostlyRemoved(tiers) || HasNarrowedRun(tiers))) {
     return tiers;
   }
   // A tier that is smaller than a newer one counts in the class of that one. So the classes rise
@@ -92,8 +94,10 @@ CompactionPlan PlanCompaction(std::span<const CatalogTier> tiers, uint64_t min_k
 }
 
 CatalogMerger::CatalogMerger(std::vector<CatalogRunPointer> runs, bool has_oldest_tier,
-                             const CatalogRunOptions& options)
+                             const CatalogRunOptions& options,
+                             std::shared_ptr<const RemovedRange> excised)
     : has_oldest_tier_(has_oldest_tier),
+      excised_(std::move(excised)),
       cursor_(GroupIntoTiers(std::move(runs)), kContentSection, "", blocks_),
       builder_(options) {}
 
@@ -108,7 +112,8 @@ std::vector<BuiltCatalogRun> CatalogMerger::MergeNext() {
       if (has_oldest_tier_) {  // Only a repair leaves a shadow without a part below it.
         entry.shadow.reset();
       }
-      if (entry.part != nullptr || entry.shadow) {
+      if ((entry.part != nullptr || entry.shadow) &&
+          (excised_ == nullptr || !excised_->IsDead(entry.name))) {
         builder_.AddEntry(entry);
       }
       cursor_.Skip();

@@ -1,9 +1,11 @@
 // The steps of a compaction of catalog runs that perform no I/O (S115).
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
+#include "catalog/removed_range.h"
 #include "catalog/stored_cursor.h"
 
 namespace deed {
@@ -13,6 +15,8 @@ namespace deed {
 std::span<const CatalogTier> SelectCompaction(std::span<const CatalogTier> tiers,
                                               uint64_t max_busy_tier,
                                               const CompactionOptions& options);
+
+bool HasNarrowedRun(std::span<const CatalogTier> tiers);
 
 struct CompactionPlan {
   // They overlap no other run, so they change their tier without a rewrite.
@@ -28,8 +32,10 @@ CompactionPlan PlanCompaction(std::span<const CatalogTier> tiers, uint64_t min_k
 // Merges runs in steps of bounded memory. It may move between threads.
 class CatalogMerger {
  public:
+  // The result lacks the dead names of `excised`.
   CatalogMerger(std::vector<CatalogRunPointer> runs, bool has_oldest_tier,
-                const CatalogRunOptions& options);
+                const CatalogRunOptions& options,
+                std::shared_ptr<const RemovedRange> excised = nullptr);
 
   // Continues until a run ends, the merge is finished, or blocks() is incomplete. Requires that it
   // is complete.
@@ -40,6 +46,7 @@ class CatalogMerger {
 
  private:
   const bool has_oldest_tier_;
+  const std::shared_ptr<const RemovedRange> excised_;
   BlockSet blocks_ = BlockSet::CreateForScan();
   StoredCursor cursor_;
   CatalogRunBuilder builder_;

@@ -59,8 +59,10 @@ size_t CountEntries(const pb::Reply& page) {
 std::string ScanBoundParts(const PartTable& table, const FormerTables& former, const List& list,
                            uint64_t max_index, bool has_view, BlockSet& blocks, pb::Reply& reply) {
   const std::string& start = std::max(list.start_after(), list.scan_after());
-  blocks.ExpectScanBytes(std::min<uint64_t>(list.limit(), kMaxListLimit) *
-                         kStoredBytesPerListedPart);
+  // A scan that continues another one will probably skip as many names.
+  const uint64_t name_count =
+      list.limit() + (list.scan_after().empty() ? 0 : list.max_skipped_count());
+  blocks.ExpectScanBytes(std::min<uint64_t>(name_count, kMaxListLimit) * kStoredBytesPerListedPart);
   PositionCursor cursor(table, former.tables,
                         {list.prefix(), max_index, /*includes_retained=*/has_view}, blocks);
   const std::string_view first_name =

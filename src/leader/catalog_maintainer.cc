@@ -49,6 +49,23 @@ std::span<const CatalogTier> SelectDueTiers(ShardLeader& shard, const CatalogTun
                           tuning.compaction);
 }
 
+// An excision needs all tiers, and every shadow must hide the part that it has removed.
+bool CanExciseRange(const LogSession& session, ShardLeader& shard) {
+  const auto tiers = shard.state().part_table().runs().tiers();
+  return shard.catalog_work().removed_ranges.has_name() && !tiers.empty() &&
+         shard.catalog_work().busy_tiers.empty() && session.CanAppend(shard.id()) &&
+         !HasNarrowedRun(tiers) && !MayHaveHiddenParts(shard);
+}
+
+// Keeps other compactions away from the tiers up to `tier` until the result is destroyed.
+auto ReserveTiers(ShardLeader::CatalogWork& work, uint64_t tier) {
+  DEED_CHECK(work.busy_tiers.insert(tier).second);
+  return absl::Cleanup([&work, tier] {
+    work.busy_tiers.erase(tier);
+    work.compaction_ended.NotifyAll();
+  });
+}
+
 Status CheckNoHiddenParts(ShardLeader& shard) {
   return MayHaveHiddenParts(shard)
              ? MakeError(StatusCode::kUnavailable, "{} may have hidden parts; run deed repair",
@@ -142,10 +159,12 @@ void CatalogMaintainer::StartDueWork() {
 bool CatalogMaintainer::StartCompaction(const SessionPointer& session,
                                         const ShardLeaderPointer& shard) {
   const bool is_due = !SelectDueTiers(*shard, tuning_).empty();
-  if (is_due && compactions_.size() < kMaxRunningCompactionCount) {
-    compactions_.Spawn(ReportFailure(CompactTiers(session, shard, /*rewrites_all=*/false)));
+  const bool can_excise = CanExciseRange(*session, *shard);
+  if ((is_due || can_excise) && compactions_.size() < kMaxRunningCompactionCount) {
+    compactions_.Spawn(ReportFailure(is_due ? CompactTiers(session, shard, /*rewrites_all=*/false)
+                                            : ExciseRange(session, shard)));
   }
-  return is_due || !shard->catalog_work().busy_tiers.empty();
+  return is_due || can_excise || !shard->catalog_work().busy_tiers.empty();
 }
 
 bool CatalogMaintainer::StartHiddenPartScan(const LogSession& session,
@@ -429,6 +448,8 @@ Task<Status> CatalogMaintainer::FlushShards(SessionPointer session,
       Record record;
       record.changes.push_back(std::move(change));
       session->Append(std::move(record));
+      shard.catalog_work().removed_ranges.RecordFlush(job.entries,
+                                                      tuning_.compaction.min_excised_count);
       shard.catalog_work().flushed_change_count =
           std::max(shard.catalog_work().flushed_change_count, job.change_count);
     }
@@ -452,12 +473,7 @@ Task<Status> CatalogMaintainer::CompactTiers(SessionPointer session, ShardLeader
   if (tiers.empty()) {
     co_return Status();
   }
-  ShardLeader::CatalogWork& work = shard->catalog_work();
-  DEED_CHECK(work.busy_tiers.insert(tiers.front().GetNumber()).second);
-  const absl::Cleanup end_compaction = [&] {
-    work.busy_tiers.erase(tiers.front().GetNumber());
-    work.compaction_ended.NotifyAll();
-  };
+  const auto reservation = ReserveTiers(shard->catalog_work(), tiers.front().GetNumber());
   const uint64_t inheritance_index = GetInheritanceIndex(*shard);
   const bool has_oldest_tier = &tiers.back() == &list.tiers().back();
   const CompactionPlan plan = PlanCompaction(
@@ -489,6 +505,55 @@ Task<Status> CatalogMaintainer::CompactTiers(SessionPointer session, ShardLeader
   runtime_.Count<"catalog.kept_runs">(plan.kept_runs.size());
   session->Append({.changes = {std::move(change)}});
   for (const CatalogRunPointer& run : std::views::join(plan.merges)) {
+    reader_.cache().EraseRun(*run);
+  }
+  co_return Status();
+}
+
+// A later flush shadows only parts that are live in `list`, so the range stays valid (S263).
+Task<Status> CatalogMaintainer::ExciseRange(SessionPointer session, ShardLeaderPointer shard) {
+  const CatalogRunList list = shard->state().part_table().runs();
+  RemovedRangeHints& hints = shard->catalog_work().removed_ranges;
+  const auto reservation = ReserveTiers(shard->catalog_work(), list.tiers().front().GetNumber());
+  const uint64_t inheritance_index = GetInheritanceIndex(*shard);
+  const auto finder = std::make_shared<RemovedRangeFinder>(
+      std::vector(list.tiers().begin(), list.tiers().end()), hints.TakeName());
+  while (!finder->is_finished() || !finder->blocks().is_complete()) {
+    DEED_CO_RETURN_IF_ERROR(co_await session->ReadMissingBlocks(
+        *shard, finder->blocks(), runtime_.GetTime() + kCatalogStepTimeout));
+    co_await RunOnWorker(runtime_, [finder] {
+      finder->ScanNext();
+      return finder->is_finished();
+    });
+  }
+  const std::shared_ptr<const RemovedRange> range(finder, &finder->range());
+  if (range->dead_count < tuning_.compaction.min_excised_count) {
+    co_return Status();
+  }
+  Change change = shard->CreateChange();
+  pb::CatalogEdit& edit = *change.header.mutable_catalog_edit();
+  StoredRuns stored;
+  std::vector<CatalogRunPointer> runs = list.GetRuns();
+  std::erase_if(runs, [&](const CatalogRunPointer& run) { return !range->Overlaps(*run); });
+  for (const CatalogRunPointer& run : runs) {
+    *edit.add_removed_runs() = *run;
+    if (!range->Covers(*run)) {
+      DEED_CO_RETURN_IF_ERROR(co_await MergeRuns(
+          *session, shard,
+          std::make_shared<CatalogMerger>(std::vector(1, run), /*has_oldest_tier=*/false,
+                                          tuning_.runs, range),
+          /*caches_blocks=*/false, stored));
+    }
+    for (pb::CatalogRun& rewritten : std::exchange(stored.runs, {})) {
+      rewritten.set_tier(run->tier());
+      *edit.add_added_runs() = std::move(rewritten);
+    }
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await WaitUntilEditable(*session, shard, inheritance_index));
+  runtime_.Count<"catalog.excised_names">(range->dead_count);
+  session->Append({.changes = {std::move(change)}});
+  hints.EraseNames(*range);
+  for (const CatalogRunPointer& run : runs) {
     reader_.cache().EraseRun(*run);
   }
   co_return Status();

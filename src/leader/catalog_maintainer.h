@@ -73,6 +73,8 @@ class CatalogMaintainer {
   Task<Status> PrefetchIndexes(ShardLeaderPointer shard);
   Task<Status> FlushShards(SessionPointer session, std::vector<ShardLeaderPointer> shards);
   Task<Status> CompactTiers(SessionPointer session, ShardLeaderPointer shard, bool rewrites_all);
+  // S263. Requires CanExciseRange.
+  Task<Status> ExciseRange(SessionPointer session, ShardLeaderPointer shard);
   Task<Status> MergeRuns(LogSession& session, const ShardLeaderPointer& shard,
                          std::shared_ptr<CatalogMerger> merger, bool caches_blocks,
                          StoredRuns& stored);

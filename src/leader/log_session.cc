@@ -434,6 +434,12 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
   }
   auto& [reply, part, position, needs_proof] = answer;
   shard->load().RecordQuery(request, reply);
+  if (const pb::Request::List& list = request.list(); reply.listing().has_scan_end()) {  // S263
+    shard->catalog_work().removed_ranges.AddName(
+        std::max({list.prefix(), list.start_after(), list.scan_after(),
+                  std::string(GetFirstVisibleName(""))}));
+    catalog_shards_.insert(shard->id());
+  }
   if (request.cut().is_for_publication() && request.cut().round() == pb::CutRequest::VERIFY) {
     shard->gate().published_index() = shard->state().last_index();
   }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "catalog/purge_plan.h"
+#include "catalog/removed_range.h"
 #include "format/peer.pb.h"
 #include "leader/change_tap.h"
 #include "leader/load_meter.h"
@@ -41,6 +42,7 @@ class ShardLeader {
     std::optional<uint64_t> flushed_change_count;
     std::set<uint64_t> busy_tiers;  // The newest tier of each running compaction.
     Condition compaction_ended;
+    RemovedRangeHints removed_ranges;
     PurgeProgress purge;
     // S116: the split, join or transfer after which no hidden part has needed the shard's runs.
     std::optional<uint64_t> checked_inheritance_index;

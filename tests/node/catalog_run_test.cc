@@ -254,5 +254,64 @@ TEST_F(CatalogRunTest, SnapshotCopiesTheStoredParts) {
   }
 }
 
+// The first 1,200 names are removed, except for every 100th.
+class ExcisionTest : public CatalogRunTest {
+ protected:
+  // Returns the new leader of the table.
+  sim::SimNode& ReplaceNodes(uint64_t min_excised_count) {
+    sim::NodeConfig& config = cluster_.default_config();
+    config.tuning.leader.catalog.compaction.min_excised_count = min_excised_count;
+    config.tuning.routing.max_skipped_part_count = 50;
+    for (sim::SimNode* node : nodes_) {
+      cluster_.CloseNode(*node);
+    }
+    nodes_ = {&cluster_.StartNode(fmt::format("leader{}", min_excised_count))};
+    EXPECT_THAT(Publish(*nodes_[0], "table", fmt::format("z{}", min_excised_count)), IsCommitted());
+    return *nodes_[0];
+  }
+
+  void RemoveFirstParts() {
+    Transaction removals;
+    for (size_t index = 0; index < 1200; ++index) {
+      if (index % 100 != 99) {
+        removals.mutations.emplace_back(Remove{"table", GetName(index)});
+        std::erase(names_, GetName(index));
+      }
+    }
+    ASSERT_THAT(Commit(*nodes_[0], std::move(removals)), IsCommitted());
+    RunFor(10s);
+    ASSERT_TRUE(GetFirstTable().shadows().empty());
+  }
+
+  // Returns the number of further scans that the listing has needed.
+  uint64_t ListAllParts() {
+    const uint64_t scan_count = GetCounter("node.listing_scans_continued");
+    EXPECT_EQ(*ListParts(*nodes_[0]), names_);
+    return GetCounter("node.listing_scans_continued") - scan_count;
+  }
+};
+
+TEST_F(ExcisionTest, TheFirstListingAfterARetentionSkipsNoName) {
+  sim::SimNode& node = ReplaceNodes(/*min_excised_count=*/50);
+  const std::string revision = node.Run(node.core().ListParts("table", {}, kNoDeadline))->revision;
+  const std::vector<std::string> earlier_names = names_;
+  RemoveFirstParts();
+  EXPECT_EQ(GetCounter("catalog.excised_names"), 1188);
+  EXPECT_EQ(ListAllParts(), 0);
+  EXPECT_EQ(*ListParts(node, revision), earlier_names);
+  EXPECT_THAT(Publish(node, "table", GetName(5)), IsCommitted());
+  EXPECT_THAT(Publish(node, "table", GetName(99)), IsRefused(Reason::kAlreadyExists));
+}
+
+TEST_F(ExcisionTest, AListingFindsARangeThatNoFlushHasReported) {
+  ReplaceNodes(/*min_excised_count=*/10'000);
+  RemoveFirstParts();
+  ReplaceNodes(/*min_excised_count=*/50);
+  EXPECT_GT(ListAllParts(), 0);
+  RunFor(10s);
+  EXPECT_EQ(GetCounter("catalog.excised_names"), 1188);
+  EXPECT_EQ(ListAllParts(), 0);
+}
+
 }  // namespace
 }  // namespace deed
