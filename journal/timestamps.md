@@ -44,6 +44,9 @@ All were judged by reasoning or in `model/timestamps.pml`. Only the chosen ones 
 
 A first idea let runs hold pending parts. A run that has one would look overdue until its next compaction, and its successor could find the part only by a scan. So a flush leaves them resident.
 
+The first version let a successor start a pending TTL again. `ttl_does_not_end_without_leader` then failed: its leader is killed just after the commit, and the table has no successor until the write that expects the marker to be gone.
+A successor now counts from the `Last-Modified` of the shard's last segment, which needs no detection of a pause either.
+
 ## Other features
 
 | Feature | Effect |
@@ -55,7 +58,7 @@ A first idea let runs hold pending parts. A run that has one would look overdue 
 | Backups | A copy in an internal namespace is never pending, since it never expires. |
 | Repairs | A repair ends the lineage, so all earlier cuts are `expired`. It keeps the greatest commit time that it can still read. |
 | Unloading | A shard with a pending TTL is due for a leader at once. A node that closes logs the starts first. |
-| Takeovers | The successor publishes a cut, and starts the pending TTLs, which thus last longer by the downtime. |
+| Takeovers | The successor publishes a cut, and starts the pending TTLs. |
 | Format 5 | Its disputes, ambiguous ranges and jump records become upper bounds when they are loaded. Its TTLs count as started. Its clock records are ignored, so a split table has no cut from before the upgrade. |
 
 ## What remains

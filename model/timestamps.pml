@@ -182,6 +182,10 @@ active proctype run_leaders() {
     :: d_step { /* A takeover. */
         leader_time = time; has_new_reply = false; timer = (is_pending -> TTL : NONE)
     }
+    :: d_step { /* The successor has read the segment, which is not older than the binding. */
+        is_pending -> leader_time = time; has_new_reply = false;
+        timer = (time < binding_time + TTL -> binding_time + TTL - time : 0)
+    }
     :: is_bound && (timer == 0 || (!is_pending && leader_time >= start_time + TTL)) ->
 #ifdef REACH_TTL_ENDS_WITHOUT_TIMER
         assert(timer != NONE);

@@ -106,7 +106,8 @@ Task<Result<GetReply>> ModelStore::Get(GetRequest request, TimePoint deadline) {
   co_return GetReply{.body = std::move(reply.object.body),
                      .token = {reply.object.etag},
                      .object_size = reply.object.size,
-                     .store_time_ms = server_.GetWallTimeMs()};
+                     .store_time_ms = server_.GetWallTimeMs(),
+                     .modified_time_ms = reply.object.modified_time_ms};
 }
 
 Task<Result<ListReply>> ModelStore::List(ListRequest request, TimePoint deadline) {

@@ -1,11 +1,10 @@
 # Tests that changed when timestamps became labels
 
-[The decision](../timestamps.md) removes four capabilities:
+[The decision](../timestamps.md) removes three capabilities:
 
 - **A.** The exact state of a split namespace at any time or before any operation. It is now a logged cut (S262).
 - **B.** `expired` for a time near a clock error. Such a time now selects a state that existed, and reports its time (S261).
 - **C.** Commit times that follow the store's clock after a pause of a machine with its clocks, and the correction of the changes before the store's next reply.
-- **D.** A TTL that counts from its commit although its leader crashes before its next record (S143).
 
 ## Removed
 
@@ -28,6 +27,7 @@
 | The history checker's `restore_at_time`, `observe_earlier_time` and `restore_before_operation` | The state must have been current at its `state_time_ms`, which must not exceed the requested time. An unsplit table keeps its bound of a second. With clock faults, the state may be earlier by the greatest offset. | A, B |
 | `SplitRestoreTest.KeepsItsStatesAfterAllLeadersHaveChanged`; the scripts `known_21_restore_reorders_with_clock_error` and `restore_expires_after_shard_move` | They accept any prefix of the publishes before the operation. The first bounds its age, the second spreads its publishes over two cuts, and the third still accepts no `expired`. | A |
 | `SplitRestoreTest.UndoOfAMergeBindsNoSourceBesideItsOutput`, `ARestartWithAnotherRevisionEndsTheEarlierCall`, `ARetryBindsNothingAfterARestartWithAnotherRevision`, `ConcurrentRestoreTest`, `ViewTest.RestoreBeforeAnOperationHasExactlyTheEarlierOnes`; the scripts that call `wait_for_logged_cut` | They wait for a cut before the operation. Their assertions are unchanged. | A |
+| The script `restore_before_uses_position_from_before_split` | The state must have the parts that were listed before the split, instead of those before the operation. Its bug selected a state from before them. | A |
 | `RetainedStateTest.StateAtAnyTimeHasEachTransactionWhole` | It logs a cut every 300 ms, and samples 4 s instead of 0.4 s. | A |
 | `ShardTest.AnIdleNamespacePublishesNoCuts` | It expects one cut of the last changes, and one more if its shards change their leaders. `SplitRestoreTest.TheLastChangeBeforeAnIdlePeriodHasACutWithItsTime` expects no further cut. | A |
 | `RetentionTest.ATimeBetweenTwoClocksThatDisagreedSelectsNoState`, now `...NoLaterState`; `TtlTest.TimesAfterAnErrorOfTheStoreClockSelectTheirStates`; `PausedClockTtlTest` | They check the selected parts instead of `expired`. For a commit before the store's first reply, the last one expects the later state. | B, C |
@@ -35,4 +35,3 @@
 | The script `paused_machine_backdates_commits` | It no longer checks `commit_time_ms`. The checks of the TTL and the restore are unchanged. | C |
 | `WallClocksTest.TheClockThatStepsIsIgnored` | A lasting lead of the store is ignored too, and only raises the upper bound. | C |
 | The scripts `renamed_postdated_object_returns_not_modified` and `postdated_transfer_returns_not_modified` | The store's clock is wrong from the node's start, since a later step postdates nothing. | Otherwise they would not reach their case. |
-| `ExitedLeaderTest.AReadEndsATtlThatGossipHasNotSpread`, `AReadEndsATtlAtTheAddressOfTheExitedLeader` | The marker may last for its TTL of 2 s after the takeover, besides the earlier 3 s. The two other tests of that helper keep their limit. | D |

@@ -48,6 +48,7 @@ Task<Result<T>> InterceptedStore::Intercept(RequestInfo info, Task<Result<T>> re
         event.body_bytes = reply->ok() ? (*reply)->body.size() : 0;
         if (reply->ok() && (*reply)->store_time_ms) {
           *(*reply)->store_time_ms += clock_error_ / 1ms;
+          (*reply)->modified_time_ms += (*reply)->modified_time_ms > 0 ? clock_error_ / 1ms : 0;
         }
       }
     }

@@ -245,6 +245,7 @@ Task<Result<ObjectMetadata>> ReadMetadata(PoolAccess& pool, std::string key, Req
     if (required_bytes <= reply.body.size()) {
       object.token = std::move(reply.token);
       object.payload_size = reply.object_size - required_bytes;
+      object.modified_time_ms = reply.modified_time_ms;
       object.store_time_ms = reply.store_time_ms;
       co_return object;
     }

@@ -23,6 +23,7 @@ struct ObjectMetadata {
   std::string metadata;
   VersionToken token;
   uint64_t payload_size = 0;
+  uint64_t modified_time_ms = 0;  // See GetReply.
   std::optional<uint64_t> store_time_ms = std::nullopt;
 };
 

@@ -34,10 +34,16 @@ void AddClockTimes(const PoolAccess& pool, RetentionClock& clock, pb::Change& he
   header.set_max_time_ms(max_time_ms > header.time_ms() ? max_time_ms : 0);
 }
 
-// S143: the part is not younger than its arrival, whatever the clock that has stamped it.
-void StartTimerOfEarlierPart(const PoolAccess& pool, const PartFields& part, ShardLeader& shard) {
-  if (part.is_ttl_pending || part.GetExpiryTimeMs() > pool.clocks.GetLowerBoundMs() + part.ttl_ms) {
-    shard.ttl_timers().StartTimer(part, pool.runtime.GetRawTime());
+// S143: the part is not younger than its arrival, whatever the clock that has stamped it. Nor is it
+// younger than `write_time_ms`, at which the store has received a segment with it or after it.
+void StartTimerOfEarlierPart(const PoolAccess& pool, const PartFields& part,
+                             std::optional<uint64_t> write_time_ms, ShardLeader& shard) {
+  const uint64_t now_ms = pool.clocks.GetLowerBoundMs();
+  const uint64_t start_time_ms = std::max(part.GetExpiryTimeMs() - part.ttl_ms,
+                                          write_time_ms.value_or(now_ms) + WallClocks::kMaxLagMs / 2);
+  if (part.is_ttl_pending || part.GetExpiryTimeMs() > now_ms + part.ttl_ms) {
+    const std::chrono::milliseconds age(now_ms - std::min(now_ms, start_time_ms));
+    shard.ttl_timers().StartTimer(part, pool.runtime.GetRawTime() - age);
   }
 }
 
@@ -94,7 +100,7 @@ void LogSession::Adopt(ShardReplica replica, uint64_t term) {
   shard->ttl_timers().ShareLimit(ttl_timer_bytes_);
   for (const auto& [time_ms, name] : shard->state().expiry_index().entries()) {
     if (const PartPointer part = shard->state().part_table().FindResident(name)) {
-      StartTimerOfEarlierPart(pool_, part->GetFields(), *shard);
+      StartTimerOfEarlierPart(pool_, part->GetFields(), shard->replica().FindLastWriteTimeMs(), *shard);
     }
   }
   StartMaintenance(*shard);
@@ -230,7 +236,7 @@ void LogSession::StartTtls(ShardLeader& shard, Change& change) {
       continue;
     }
     if (change.header.is_move() || change.header.is_transfer()) {
-      StartTimerOfEarlierPart(pool_, fields, shard);
+      StartTimerOfEarlierPart(pool_, fields, std::nullopt, shard);
       continue;
     }
     timers.StartTimer(fields, runtime_.GetRawTime());

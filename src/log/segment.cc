@@ -50,6 +50,7 @@ Result<std::shared_ptr<pb::Segment>> ParseSegment(const ObjectId& id,
   if (const Status status = ExpandSpanMappings(*segment); !status.ok()) {
     return AddContext(status, key);
   }
+  segment->set_write_time_ms(object.modified_time_ms);
   return segment;
 }
 

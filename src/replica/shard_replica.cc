@@ -290,6 +290,9 @@ Status ShardReplica::ApplySegment(const pb::Segment& segment) {
         return AddContext(status, GetSegmentId(segment.slot()).ToKey());
       }
       is_released_ = is_released_ || change.is_release();
+      if (IsVisibleChange(change)) {
+        last_write_ = {state_.last_index(), segment.write_time_ms()};
+      }
       for (const pb::Part& part : change.added()) {
         tail_names_.emplace_back(sequence, part.name());
       }

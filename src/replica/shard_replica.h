@@ -49,6 +49,13 @@ class ShardReplica {
   Status ReplaceRuns(std::vector<PartPointer> parts);
   // Applies the changes of the current term, unless the cursor has passed `segment`.
   Status ApplySegment(const pb::Segment& segment);
+  // Returns the store's time, rounded down to a second, of the segment with the latest transaction,
+  // if this replica has read that segment.
+  std::optional<uint64_t> FindLastWriteTimeMs() const {
+    return last_write_.index == state_.last_index() && last_write_.time_ms > 0
+               ? std::optional(last_write_.time_ms)
+               : std::nullopt;
+  }
   // Returns the names that segments from `first_sequence` on added or removed, and forgets all such
   // names. Until PassCheckpoint, a piece that removes one of them adds no shadow.
   std::vector<std::string> TakeTailNames(uint64_t first_sequence);
@@ -89,6 +96,7 @@ class ShardReplica {
   // The names that segments after the last loaded checkpoint changed, with the segments' sequence
   // numbers. The next delta may overlap these segments.
   std::vector<std::pair<uint64_t, std::string>> tail_names_;
+  Timeline::Entry last_write_;
   absl::flat_hash_set<std::string> overlapping_names_;  // See TakeTailNames.
 };
 

@@ -69,6 +69,7 @@ struct GetReply {
   std::optional<uint64_t> store_time_ms = std::nullopt;  // Its wall clock, rounded down.
   bool is_range_ignored = false;  // The store sent the whole object, of which `body` is a part.
   std::vector<std::pair<std::string, std::string>> headers = {};  // See `returns_headers`.
+  uint64_t modified_time_ms = 0;  // Like `store_time_ms`, or 0. Only for a read of a suffix.
 };
 
 struct ListRequest {

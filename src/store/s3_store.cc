@@ -51,6 +51,12 @@ std::optional<uint64_t> ParseDateHeader(std::string_view date) {
 }
 
 // Reads of file data skip the parsing.
+uint64_t GetModifiedTimeMs(const GetRequest& request, const HttpResponse& response) {
+  return request.range && !request.range->offset
+             ? FindHeader(response.headers, "Last-Modified").and_then(ParseDateHeader).value_or(0)
+             : 0;
+}
+
 class S3Store final : public ObjectStore {
  public:
   S3Store(EventLoop& runtime, StoreConfig config, std::unique_ptr<CredentialsProvider> provider,
@@ -247,12 +253,14 @@ class S3Store final : public ObjectStore {
                    [this, &request, cache_control](HttpResponse response) -> Result<GetReply> {
                      DEED_RETURN_IF_ERROR(CheckReadNonce(cache_control, response));
                      const std::optional<uint64_t> store_time_ms = GetStoreTimeMs(response);
+                     const uint64_t modified_time_ms = GetModifiedTimeMs(request, response);
                      HttpHeaders headers =
                          request.returns_headers ? response.headers : HttpHeaders();
                      Result<GetReply> reply = ParseGetResponse(request.range, std::move(response));
                      if (reply.ok()) {
                        reply->store_time_ms = store_time_ms;
                        reply->headers = std::move(headers);
+                       reply->modified_time_ms = modified_time_ms;
                      } else if (reply.code() == StatusCode::kMissingObject) {
                        return AddStoreTime(reply.status(), store_time_ms);
                      }

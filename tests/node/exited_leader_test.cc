@@ -30,11 +30,10 @@ class ExitedLeaderTest : public ::testing::Test {
     return reader_->Run(reader_->core().Resolve({table, "marker"})).code();
   }
 
-  // `pending_ttl` is that of a marker whose leader has crashed before it has logged the start.
-  void ExpectReadToEndOverdueTtl(Duration pending_ttl = 0s) {
+  void ExpectReadToEndOverdueTtl() {
     cluster_.scheduler().RunFor(10s);
     ResolveMarker("a");
-    cluster_.scheduler().RunFor(3s + pending_ttl);
+    cluster_.scheduler().RunFor(3s);
     EXPECT_EQ(ResolveMarker("a"), StatusCode::kNotFound);
   }
 
@@ -64,7 +63,7 @@ TEST_F(ExitedLeaderTest, AReadEndsATtlThatGossipHasNotSpread) {
   reader_ = &cluster_.StartNode("reader-without-gossip");
   PutMarker("a", 2s);
   cluster_.CrashNode(*leader_);
-  ExpectReadToEndOverdueTtl(/*pending_ttl=*/2s);
+  ExpectReadToEndOverdueTtl();
 }
 
 TEST_F(ExitedLeaderTest, AReadEndsATtlAfterACrashOfAllServers) {
@@ -105,7 +104,7 @@ TEST_F(ExitedLeaderTest, AReadEndsATtlAtTheAddressOfTheExitedLeader) {
   cluster_.CrashNode(*reader_);
   reader_ = &cluster_.AddNode(std::move(config));
   ASSERT_TRUE(reader_->Run(reader_->Start()).ok());
-  ExpectReadToEndOverdueTtl(/*pending_ttl=*/2s);
+  ExpectReadToEndOverdueTtl();
 }
 
 TEST_F(ExitedLeaderTest, ALogWithoutATtlStaysOpenUntilARead) {
