@@ -39,8 +39,9 @@ void AddClockTimes(const PoolAccess& pool, RetentionClock& clock, pb::Change& he
 void StartTimerOfEarlierPart(const PoolAccess& pool, const PartFields& part,
                              std::optional<uint64_t> write_time_ms, ShardLeader& shard) {
   const uint64_t now_ms = pool.clocks.GetLowerBoundMs();
-  const uint64_t start_time_ms = std::max(part.GetExpiryTimeMs() - part.ttl_ms,
-                                          write_time_ms.value_or(now_ms) + WallClocks::kMaxLagMs / 2);
+  const uint64_t start_time_ms =
+      std::max(part.GetExpiryTimeMs() - part.ttl_ms,
+               write_time_ms.value_or(now_ms) + WallClocks::kMaxLagMs / 2);
   if (part.is_ttl_pending || part.GetExpiryTimeMs() > now_ms + part.ttl_ms) {
     const std::chrono::milliseconds age(now_ms - std::min(now_ms, start_time_ms));
     shard.ttl_timers().StartTimer(part, pool.runtime.GetRawTime() - age);
@@ -100,7 +101,8 @@ void LogSession::Adopt(ShardReplica replica, uint64_t term) {
   shard->ttl_timers().ShareLimit(ttl_timer_bytes_);
   for (const auto& [time_ms, name] : shard->state().expiry_index().entries()) {
     if (const PartPointer part = shard->state().part_table().FindResident(name)) {
-      StartTimerOfEarlierPart(pool_, part->GetFields(), shard->replica().FindLastWriteTimeMs(), *shard);
+      StartTimerOfEarlierPart(pool_, part->GetFields(), shard->replica().FindLastWriteTimeMs(),
+                              *shard);
     }
   }
   StartMaintenance(*shard);
