@@ -21,6 +21,8 @@ Only the last two were built.
 A flush reports a range if it has 8,192 consecutive shadows, so the first listing is already fast. Slower removals leave no such flush, and are reported by a listing that has to continue its scan.
 A range may have one live name for 16 dead ones, since a retention often spares a few parts. The threshold is about the number of parts in one run, so the rewrite of the ends costs a constant for each removed part and tier.
 
+On one busy machine with the emulator, that listing then took 0.5 s, its repetition under 0.1 s, and a page of 10,000 names 0.2 s instead of 18 to 20 s. That is one run, with both changes.
+
 ## Other features
 
 An excision is a compaction for all of them: it has the same record, waits for the same locks (S115), and changes no part that a search returns. Earlier revisions read removed parts from their segments or from views, never from shadows.

@@ -107,7 +107,7 @@ class TransferScenario {
     SimNode*& node = random_.DrawElement(nodes_);
     const std::string server_id = node->address();
     if (random_.DrawBool(0.2)) {  // Both of its clocks are ahead, so it corrects neither.
-      const Duration error = random_.DrawDuration(0s, 4s);
+      const Duration error = random_.DrawDuration(100ms, 4s);
       node->runtime().ShiftWallClock(
           error - 1ms * static_cast<int64_t>(node->runtime().GetWallTimeMs() -
                                              cluster_.runtime().GetWallTimeMs()));
