@@ -261,6 +261,7 @@ The mutants of the claim lease and of S139 went with [that code](bugs/known_k13_
 
 The mutants of S110 and `claim_kept_in_new_generation` went with [the claims in the home](home-claims.md). `own_claim_reported_as_abort` names a unit test, because only an earlier release has stored such a claim.
 `shard_of_first_name_aborts` does, because the scenario states no wrong first name, and `ambiguous_claim_followed` does, because it needs two uses with different homes and an abort before their execution.
+`foreign_sequence_stated_in_one_shard` does, because no scenario states the sequence of a merge.
 
 ## The run on 0.6.0
 

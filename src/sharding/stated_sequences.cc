@@ -15,6 +15,22 @@ bool StatesSequence(const pb::Operation& operation, std::string_view namespace_n
   });
 }
 
+bool StatesOnlyRemovedSequences(const pb::Operation& operation, std::string_view namespace_name,
+                                const PartTable& parts, BlockSet& blocks) {
+  std::set<uint64_t> removed_sequences;
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    if (mutation.type() == pb::Mutation::REMOVE && mutation.source_namespace() == namespace_name) {
+      if (const PartPointer part = parts.Find(mutation.source_name(), blocks)) {
+        removed_sequences.insert(part->GetFields().GetSequence());
+      }
+    }
+  }
+  return std::ranges::all_of(operation.mutations(), [&](const pb::Mutation& mutation) {
+    return mutation.sequence() == 0 || mutation.target_namespace() != namespace_name ||
+           removed_sequences.contains(mutation.sequence());
+  });
+}
+
 void AddSequenceShares(const std::string& namespace_name, const pb::ShardMap& map,
                        ShareMap& shares) {
   const std::string unused_name("\0q", 2);  // No part has it.

@@ -14,6 +14,12 @@ namespace deed {
 // then take part, so that each assigns only higher ones afterwards.
 bool StatesSequence(const pb::Operation& operation, std::string_view namespace_name);
 
+// Returns true if each sequence that `operation` states in that namespace belongs to a part that it
+// removes from `parts`, as in a merge. No shard can assign it again, so the others need not take
+// part (S221). A result of false is final only if `blocks` is complete afterwards.
+bool StatesOnlyRemovedSequences(const pb::Operation& operation, std::string_view namespace_name,
+                                const PartTable& parts, BlockSet& blocks);
+
 // Gives each current shard of that namespace a share, whose lock excludes only those on all names.
 void AddSequenceShares(const std::string& namespace_name, const pb::ShardMap& map,
                        ShareMap& shares);

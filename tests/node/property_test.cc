@@ -80,6 +80,36 @@ TEST_F(PropertyTest, AGuardedInsertWithItsMarkerIsOneRecordInASplitNamespace) {
   EXPECT_EQ(GetCounter("node.id_claims"), claim_count);
 }
 
+TEST_F(PropertyTest, AMergeThatKeepsTheSequenceOfASourceIsOneRecordInASplitNamespace) {
+  StartNodes();
+  OverwriteProperties(properties_);
+  RunLoad();
+  ASSERT_GT(GetCounter("shard.splits"), 0);
+  const uint64_t commit_count = GetCounter("shard.commits");
+  BoundName merged = Commit(GetNode(), {{CreateMarker("key/first")}}).parts.at(0);
+  const uint64_t first_sequence = merged.sequence;
+  for (int level = 0; level < 2; ++level) {  // The source of the second merge has a stated one.
+    const BoundName later = Commit(GetNode(), {{CreateMarker("key/later")}}).parts.at(0);
+    EXPECT_GT(later.sequence, first_sequence);
+    Put output = CreateMarker(fmt::format("key/merged{}", level));
+    output.sequence = merged.sequence;
+    merged = Commit(GetNode(), {{output, Remove{"t", merged.name, merged.version},
+                                 Remove{"t", later.name, later.version}}})
+                 .parts.at(0);
+    EXPECT_THAT(ListSequences("t"), ElementsAre(std::pair(output.name, first_sequence)));
+  }
+  EXPECT_EQ(GetCounter("shard.commits"), commit_count);
+
+  // Any other sequence must raise those of all shards.
+  Put copy = CreateMarker("key/copy");
+  copy.sequence = first_sequence + (uint64_t{1} << 30);
+  ASSERT_THAT(Commit(GetNode(), {{copy, Remove{"t", merged.name}}}), IsCommitted());
+  for (int key = 0; key < 12; ++key) {
+    EXPECT_GT(Commit(GetNode(), {{CreateMarker(fmt::format("{}/part", key))}}).parts.at(0).sequence,
+              copy.sequence);
+  }
+}
+
 TEST_F(PropertyTest, EveryShardRefusesAReplacedVersion) {
   StartNodes();
   const std::string version = OverwriteProperties(properties_);

@@ -222,9 +222,12 @@ Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, T
   bool is_blocked = shard->gate().IsPaused(now) || (is_across_namespaces && fence.IsActive(now));
   if (ShardControl& control = shard->control(); !control.IsPlain()) {
     const pb::ShardRequest::Lock lock = GetNamespaceLock(operation, name);
-    if (!control.OwnsScope(lock.scope()) ||
-        (!control.IsSoleShard() && StatesSequence(operation, name))) {
+    if (!control.OwnsScope(lock.scope())) {
       return Need::kIntents;
+    }
+    if (!control.IsSoleShard() && StatesSequence(operation, name) &&
+        !StatesOnlyRemovedSequences(operation, name, shard->state().part_table(), *input.blocks)) {
+      return input.blocks->is_complete() ? Need::kIntents : Need::kBlocks;
     }
     const auto is_blocking = [this](const LockTable::Lock& other) {
       return other.state != LockTable::State::kQueued && other.intent.try_id() != held_lock_id;
