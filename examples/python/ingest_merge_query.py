@@ -3,7 +3,7 @@
 import argparse
 import sys
 
-from deedstore import Client, Committed, Outcome, Put, Refused, Remove, Unresolved
+from deedstore import Client, Committed, Outcome, Put, Refused, Remove, SetProperties, Unresolved
 
 COLUMN_PATH = "value.txt"  # One integer per line.
 
@@ -16,6 +16,11 @@ def exit_unless_committed(outcome: Outcome) -> None:
             sys.exit(f"refused: {outcome.message}")
         case Unresolved():  # The client has already retried on every node, with one operation id.
             sys.exit(f"operation {outcome.operation_id} is unresolved: {outcome.message}")
+
+
+def create_table(client: Client, table: str) -> None:
+    """The partition, which ends at "_", is the shard key. So a merge never spans shards."""
+    exit_unless_committed(client.commit([SetProperties(table, shard_key_delimiter="_")]))
 
 
 def ingest_parts(client: Client, table: str) -> None:
@@ -47,6 +52,7 @@ def main() -> None:
     parser.add_argument("urls", nargs="+", metavar="node_url")
     arguments = parser.parse_args()
     with Client(arguments.urls) as client:
+        create_table(client, arguments.namespace)
         ingest_parts(client, arguments.namespace)
         print_sum(client, arguments.namespace)
         merge_parts(client, arguments.namespace)

@@ -95,6 +95,10 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
     return 1;
   }
   shared_table::Table table(**node, follower, argv[1], options.server_id);
+  if (const deed::Status status = table.Create(); !status.ok()) {
+    std::cerr << status.message() << '\n';
+    return 1;
+  }
   const BackgroundLoop following([&] { return follower.ApplyChanges(); }, milliseconds(0));
   const BackgroundLoop merging([&] { return table.MergeParts(); }, milliseconds(100));
   for (std::string line; std::getline(std::cin, line);) {

@@ -10,6 +10,7 @@ namespace shared_table {
 namespace {
 
 constexpr const char* kColumnPath = "value.txt";
+constexpr const char* kDelimiter = "/";
 constexpr int kMaxTryCount = 3;
 constexpr size_t kMergeSourceCount = 4;
 constexpr uint64_t kMaxMergeSourceBytes = uint64_t{16} << 20;
@@ -27,6 +28,17 @@ uint64_t GetWallTimeMs() {
 Table::Table(deed::Node& node, const TableFollower& follower, std::string name,
              std::string server_id)
     : node_(node), follower_(follower), name_(std::move(name)), server_id_(std::move(server_id)) {}
+
+// The server id is the shard key. So if the table is ever split, a merge of one server's parts
+// still takes one store write, instead of three.
+deed::Status Table::Create() {
+  const deed::Result<deed::Outcome> outcome =
+      node_.Commit({{deed::SetProperties{name_, {{}, 0, kDelimiter}}}});
+  if (!outcome.ok() || outcome->kind != deed::OutcomeKind::kUnresolved) {
+    return outcome.status();  // A refusal means that another server has created the table.
+  }
+  return {deed::StatusCode::kUnavailable, outcome->message};
+}
 
 deed::Result<deed::OutcomeKind> Table::InsertRows(const std::string& rows) {
   return CommitPart(rows, {});
@@ -56,9 +68,9 @@ deed::Result<std::string> Table::ExportRows() {
   return rows;
 }
 
-// A part is named after the operation that creates it. That id has 74 random bits, so the name is
-// unique without a shared counter, also after a restart. All tries have that id, so they take
-// effect at most once, even if a merge has removed the name in between.
+// A part is named after its server and a new id. That id has 74 random bits, so the name is
+// unique without a shared counter, also after a restart. All tries have one operation id, so they
+// take effect at most once, even if a merge has removed the name in between.
 deed::Result<deed::OutcomeKind> Table::CommitPart(const std::string& rows,
                                                   const std::vector<deed::PartInfo>& sources) {
   // A writer repeats its first error, so checking Finish is enough.
@@ -69,7 +81,7 @@ deed::Result<deed::OutcomeKind> Table::CommitPart(const std::string& rows,
   if (!upload.ok()) {
     return upload.status();
   }
-  const std::string part_name = node_.CreateOperationId().ToString();
+  const std::string part_name = server_id_ + kDelimiter + node_.CreateOperationId().ToString();
   deed::Transaction transaction{{deed::Put{name_, part_name, *upload}},
                                 node_.CreateOperationId(name_, part_name)};
   for (const deed::PartInfo& source : sources) {

@@ -15,6 +15,9 @@ class Table {
   // `node` and `follower` must outlive the table.
   Table(deed::Node& node, const TableFollower& follower, std::string name, std::string server_id);
 
+  // Sets the shard key, unless the table has properties.
+  deed::Status Create();
+
   deed::Result<deed::OutcomeKind> InsertRows(const std::string& rows);
 
   // Replaces some small parts with one, if there are enough.
