@@ -37,8 +37,35 @@ constexpr double kMinWatchedShare = kMinWorkShare / 2;
 constexpr std::chrono::duration<double> kPeakLoadHalfLife = 10s;
 // For a namespace that a fixed split_load has split. Trying one leader could overload it.
 constexpr double kUnmeasuredCapacity = 1500;
+// A load or a saturation is sustained if it lasts this long. A full link shows within half of that.
+constexpr Duration kSustainedDuration = 4s;
 
 }  // namespace
+
+bool SaturationFilter::AddSample(bool is_saturated, double offered_load, double served_load,
+                                 Duration interval) {
+  for (Period* period : {&unsaturated_, &since_reference_}) {
+    period->duration += interval;
+    period->offered_count += offered_load * (interval / 1.0s);
+    period->served_count += served_load * (interval / 1.0s);
+  }
+  if (!is_saturated) {
+    if (unsaturated_.duration >= kSustainedDuration) {
+      since_reference_ = std::exchange(unsaturated_, {});
+      sustained_load_ = std::min(since_reference_.offered_count, since_reference_.served_count) /
+                        (since_reference_.duration / 1.0s);
+      saturated_duration_ = {};
+    }
+    return false;
+  }
+  unsaturated_ = {};
+  // Bypassed payloads hide a full link from time to time, so the intervals need not be adjacent.
+  saturated_duration_ += interval;
+  // A backlog arrives at twice the load or more, but it was missing before, so the mean stays.
+  return since_reference_.offered_count >=
+             kMinGrowthFactor * sustained_load_ * (since_reference_.duration / 1.0s) ||
+         saturated_duration_ >= kSustainedDuration;
+}
 
 ShardPolicy::ShardPolicy(const NodeOptions& options, const ShardingTuning& tuning,
                          uint32_t shard_count, double leader_capacity, TimePoint now)
@@ -132,6 +159,10 @@ void ShardPolicy::MeasureLeader(ShardLoad sample, LeaderUsage usage, Duration in
   const Bottleneck bottleneck = FindBottleneck(sample, usage);
   bottleneck_ =
       std::exchange(latest_bottleneck_, bottleneck) == bottleneck ? bottleneck : Bottleneck::kNone;
+  if (!saturation_filter_.AddSample(bottleneck_ != Bottleneck::kNone, sample.recently_offered,
+                                    sample.served * shard_count_, interval)) {
+    bottleneck_ = Bottleneck::kNone;
+  }
   capacity_ = GetCapacity(sample);
   previous_served_load_ = sample.served;
 }

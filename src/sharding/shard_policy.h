@@ -29,6 +29,29 @@ struct ShardPlan {
   std::string_view reason = {};
 };
 
+// Tells the saturation that a fault causes from that of too much load. If a leader has sustained
+// the offered load before, then it was slow for a moment, or is draining the backlog of a stall. A
+// split would outlast that cause by the join-delay, so such a saturation counts only once it has
+// lasted.
+class SaturationFilter {
+ public:
+  // Records an interval. Returns true if `is_saturated` holds, and a split may be the remedy. The
+  // loads are those of the whole namespace.
+  bool AddSample(bool is_saturated, double offered_load, double served_load, Duration interval);
+
+ private:
+  struct Period {
+    Duration duration{};
+    double offered_count = 0;
+    double served_count = 0;
+  };
+
+  Period unsaturated_;             // It becomes the reference once it is long enough.
+  double sustained_load_ = 0;      // What the latest reference has offered and served.
+  Period since_reference_;         // From the start of that reference.
+  Duration saturated_duration_{};  // Within `since_reference_`.
+};
+
 // Chooses the number of shards of one namespace from the state of one of them, which stands for
 // all. It performs no I/O and proves nothing. See journal/split-policy.md.
 //
@@ -95,6 +118,7 @@ class ShardPolicy {
   double mean_total_load_ = 0;
   double peak_served_load_ = 0;  // Of `mean_served_load_`.
   Duration arrival_delay_{};
+  SaturationFilter saturation_filter_;
   Bottleneck latest_bottleneck_ = Bottleneck::kNone;
   Bottleneck bottleneck_ = Bottleneck::kNone;  // That of both of the last two intervals.
   TimePoint sample_time_;

@@ -132,6 +132,31 @@ TEST_F(MeasuredPolicyTest, ALeaderThatSlowsDownHasTimeToBeReplaced) {
   EXPECT_TRUE(ContinuePolicy(10s));
 }
 
+TEST_F(MeasuredPolicyTest, ASaturationAtASustainedLoadCausesASplitOnlyIfItLasts) {
+  load_.offered = load_.recently_offered = 10'000;
+  EXPECT_FALSE(RunPolicy(5s));
+  for (int fault_index = 0; fault_index < 3; ++fault_index) {
+    usage_.are_uploads_delayed = true;
+    for (const double offered_load : {5000, 15'000}) {  // A delay, and then its backlog.
+      load_.offered = load_.recently_offered = offered_load;
+      EXPECT_FALSE(ContinuePolicy(1500ms));
+    }
+    usage_.are_uploads_delayed = false;
+    load_.offered = load_.recently_offered = 10'000;
+    EXPECT_FALSE(ContinuePolicy(5s));
+  }
+  usage_.are_uploads_delayed = true;
+  EXPECT_TRUE(ContinuePolicy(5s));
+}
+
+TEST_F(MeasuredPolicyTest, ASaturationAtAHigherLoadCausesASplitAtOnce) {
+  load_.offered = load_.recently_offered = 10'000;
+  EXPECT_FALSE(RunPolicy(7s));
+  usage_.are_uploads_delayed = true;
+  load_.offered = load_.recently_offered = 50'000;
+  EXPECT_TRUE(ContinuePolicy(750ms));
+}
+
 TEST_F(MeasuredPolicyTest, CreditsDoNotHideASaturatedThread) {
   load_.offered = load_.recently_offered = 30'000;
   EXPECT_FALSE(RunPolicy(1min));
