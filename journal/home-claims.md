@@ -42,3 +42,38 @@ Deleted: the claim lease, the id fence and its cache, the stages of a claim by g
 | The gateway | None. Derived ids have their receipts in shard 0, which sees every use, so it states no first name. |
 | Receipts of 0.6.0 | They have no hash. One outside the shard of the stated name is another operation's, a claim in any shard is followed, and a claim in the home counts like an abort (S140). |
 | Expired receipts | Live parts show only the id, so such an outcome is not compared with the first name. |
+
+## Figures
+
+All are simulated, with seed 1, as p50 / p99 in ms. The later runs also have the commit witness, which alone lowers every publish. So this change's own gain is the distance between the shared table and the others.
+
+```sh
+deed-load-sim healthy --nodes 100 --machines 10 --shared-links --link-mib 150 --shared-fraction 0.3 \
+    --warmup 12 --ramp 5 --duration 6 --cold-start --settle-timeout 2
+deed-load-sim healthy --nodes 300 --shared-links --link-mib 150 --warmup 12 --ramp 5 --duration 5 --cold-start --settle-timeout 2
+```
+
+| Run | The shared table | Other tables | Merge p99 |
+|---|---|---|---|
+| 100 nodes, 0.6.0 | 230 / 397 | 115 / 229 | 1,034 |
+| 100 nodes, without the claim | 97 / 211 | 93 / 202 | 700 |
+| 300 nodes, without the claim | 93 / 189 | 89 / 190 | 581 |
+
+| `one_table`, on 18 shards | Publish | Merge | $ per million parts |
+|---|---|---|---|
+| 0.6.0 | 183 / 282 | 513 / 857 | 1.99 |
+| Without the claim | 74 / 142 | 320 / 601 | 1.32 |
+| Also with `--partitions 64 --properties 1` | 82 / 169 | 124 / 264 | 0.99 |
+
+A publish also no longer waits for a failed shard that only its id selected: `other_shard_p99_ratio` now meets 1.2 in both scenarios that missed it.
+
+## What a merge still waits for
+
+A merge without a shard key is a pack or a temporary publish, a read if it renames, and three writes, two of which wait for the slowest of several logs. On 100 nodes, the counters showed no lock conflict and no aborted
+try, so only fewer writes can shorten it. [combined-prepare.md](combined-prepare.md) explains why the wait for the resolutions stays. Writing the decision together with the intents would save one write, but needs a
+recovery that asks all shards, and was not built. The simulated p99 has been about 20% too low on 300 nodes, so the real fleet may miss 600 ms.
+
+A shard key removes two of the writes, so the manual and the examples now set one. A default delimiter was rejected: it would put all names of a table like `data/...` into one shard.
+
+A merge that stated a sequence still involved every shard, so that none would assign that sequence later. The sequence of a part that it removes has been assigned already, so its shard now commits alone (S221).
+This changes nothing for splits, copies, undos or repairs, since the set of sequences in the table only shrinks. A merge across shards still involves all, because its home chooses the shares before it has read the sources.

@@ -146,3 +146,30 @@ The target of 200 ms is missed. A schema in the [properties](../docs/tables.md),
 
 Simulated seeds 1 to 5 have a p50 of 84.5 to 89 ms and a p99 of 142 to 157, merges of 137 to 153 ms, and $0.48 to $0.55. Three real runs at a load average of 53 had 90 to 99 / 152 to 165 ms.
 The latency is that of one large segment. `--repeat-distance 1` gives 84 / 162 to 188 ms, and 0 gives 106 to 110 / 194 to 205.
+
+## Short faults
+
+A fault of one second split a table that its leader could serve, for at least the `join-delay`. The fault itself, or the backlog after it, looks like a full link or a saturated thread.
+
+`SaturationFilter` remembers the load that the leader has served for 4 s without saturation. Unless the mean offered load exceeds that by a quarter, a saturation counts only once it has lasted 4 s. So a sudden
+load is split as early as before, and a slowly growing one 4 s later.
+
+These runs are simulated, with seed 1: `default_table --nodes 12 --rate 2400 --shared-links --cold-start --duration 12`. Without a fault, the table has one shard, a merge p50 of 176 ms, and costs $0.46 per million parts.
+
+| Fault | Before: shards; publish p99; merge p50; cost | With the filter |
+|---|---|---|
+| The store stalls for 1 s | 12; 1,523; 377; $1.68 | 1; 1,286; 213; $0.76 |
+| A sixth of the link for 1 s | 12; 1,908; 401; $1.70 | 1; 1,681; 224; $0.78 |
+| A quarter of the link for 2 s | 12; 1,476; 370; $1.79 | 1; 881; 203; $0.66 |
+| A quarter of the CPU for 1 s | 12; 2,226; 383; $1.78 | 1; 693; 194; $0.80 |
+| A third of the CPU for 2 s | 12; 1,336; 386; $1.66 | 12; 485; 322; $1.45 |
+| A sixth of one link for 2 s, with 22 shards on 36 nodes | 32; 483; 379; $5.14 | 22; 169; 359; $3.91 |
+
+The fifth row still splits, which was not traced. A leader that has just adopted a shard has no reference, and splits as before.
+
+| Attempt | Result |
+|---|---|
+| Compare the current offered load with the reference | The first five rows still split. The callers' nodes hold requests back during the fault, and then report up to twice the load. The mean since the reference includes both. |
+| Take the offered load as the reference | A leader that serves a third of it behind low credits would count as sustaining it. `CreditsDoNotHideASaturatedThread` caught that. The table above precedes this fix. |
+
+Whether such a split caused the stall in the fleet's first run of 0.6.0 is unknown, since that run was not traced.

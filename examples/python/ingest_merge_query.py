@@ -20,7 +20,8 @@ def exit_unless_committed(outcome: Outcome) -> None:
 
 def create_table(client: Client, table: str) -> None:
     """The partition, which ends at "_", is the shard key. So a merge never spans shards."""
-    exit_unless_committed(client.commit([SetProperties(table, shard_key_delimiter="_")]))
+    properties = SetProperties(table, shard_key_delimiter="_", overwrite=True)
+    exit_unless_committed(client.commit([properties]))
 
 
 def ingest_parts(client: Client, table: str) -> None:
