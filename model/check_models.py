@@ -69,6 +69,8 @@ SCENARIOS: dict[str, list[list[str]]] = {
         for name in names
     ],
     "lost_end.pml": [[]],
+    "log_handover.pml": [[]],
+    "name_ranges.pml": [[]],
     "unsafe_store.pml": [[]],
     "zonal_abandonment.pml": [[]],
     "zonal_fence.pml": [[]],
@@ -90,7 +92,7 @@ class Check:
 def list_checks() -> list[Check]:
     """Returns the checks of every model, with the long exhaustive searches first."""
     checks = []
-    for path in sorted(MODEL_DIRECTORY.glob("*.pml")):
+    for path in sorted(MODEL_DIRECTORY.rglob("*.pml")):
         scenarios = SCENARIOS[path.name]
         checks += [Check(path, scenario, False) for scenario in scenarios]
         for flag in sorted(set(re.findall(r"\b(?:MUTANT|REACH)_\w+", path.read_text()))):
