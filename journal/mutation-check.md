@@ -207,7 +207,7 @@ The check runs the named test for these, and reports them apart from the simulat
 | Why the simulator misses them | Mutants |
 |---|---|
 | They need a process that is restored from a memory snapshot while its log has a gap and copies. | `carriers_not_checked`, `own_slot_not_checked`, `segments_not_chained`, `read_ignores_carriers`, `fork_not_detected`, `lease_released_without_witness` |
-| They need a machine that is paused between two requests for one slot while that slot is collected or its bucket is emptied, or a create or a commit that is delayed across such an event. | `head_read_precedes_write`, `head_read_precedes_slot_reads`, `identity_check_precedes_request`, `identity_check_shares_earlier_read`, `placeholder_counts_as_identity`, `seal_walks_before_fence`, `writer_ignores_fence_object` |
+| They need a machine that is paused between two requests for one slot while that slot is collected or its bucket is emptied, or a create or a commit that is delayed across such an event. | `head_read_precedes_write`, `head_read_precedes_slot_reads`, `identity_check_precedes_request`, `identity_check_shares_earlier_read`, `placeholder_counts_as_identity`, `seal_walks_before_fence`, `seal_uses_overlapping_walk`, `writer_ignores_fence_object` |
 | The witness and its time limits matter only with an unsafe store or a clone, and a machine that is paused between the read of its head and one write. Each also has a second defense, which its test removes. | `witness_is_used_before_it_is_named`, `checkpoint_is_not_reported`, `witness_of_other_run_counts`, `witness_is_not_called`, `witness_call_precedes_write`, `early_head_read_precedes_batch`, `head_age_ignored`, `store_clock_ignored`, `token_not_revoked`, `revocation_not_repeated`, `revocation_follows_walk`, `missed_witness_not_outlasted`, `deletion_delay_omitted` |
 | A zonal writer meets them only if it is paused with its clocks or restored, and a mirror is fenced, lost or reopened between two of its requests. Its poll of the head ends the log in any other seed. | `old_mirror_check_counts`, `two_mirrors_suffice`, `unchecked_answer_needs_no_head`, `missing_mirror_counts`, `first_mirror_revision_counts`, `mirror_fence_object_ignored`, `mirror_fence_object_not_created`, `resent_mirror_revision_is_verified`, `repair_fences_no_mirror` |
 | They need one kind of damage of one object in one state, and the damage scenario draws all three. | `seal_proves_no_segment`, `outdated_binding_is_loaded`, `round_ignores_registrations`, `marker_term_ignored`, `repair_overwrites_changed_binding`, `truncation_loses_stored_spans`, `damaged_copy_not_restored` |

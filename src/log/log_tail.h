@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -87,6 +88,7 @@ class LogTail {
     bool has_seal = false;
     bool has_foreign_segment = false;
     bool is_forked = false;
+    bool follows_fence = false;  // These slots were read after `has_fence_` was set.
     std::vector<uint64_t> empty_slots;
     std::vector<uint64_t> extra_seals;
   };
@@ -96,6 +98,7 @@ class LogTail {
   Task<Status> ReadView(TimePoint deadline);
   Task<Result<bool>> ExtendView(uint64_t position, TimePoint deadline);
   Task<Status> CreateSeal();
+  Task<Status> WaitForNextView();
   Task<> StoreWitnessedPosition(uint64_t position);
   Task<Status> FollowHead(TimePoint deadline);
   Task<Result<SlotReads>> Walk(TaskScope& scope, TimePoint deadline,
@@ -125,14 +128,18 @@ class LogTail {
   std::vector<SegmentPointer> segments_;
   bool has_head_ = false;
   bool is_writer_stopped_ = false;
-  bool has_refresh_request_ = false;  // A caller of Refresh waits for the next walk.
-  bool has_poll_request_ = false;     // So does a caller of Refresh or PollView.
-  uint64_t requested_position_ = 0;   // The greatest argument of ReadUpTo.
+  bool has_fence_ = false;  // This sealer has completed the write of the head and the revocation.
+  bool view_follows_fence_ = false;
+  std::map<uint64_t, SlotObject> own_seals_;  // By slot. They are proven, so no walk reads them.
+  bool has_refresh_request_ = false;          // A caller of Refresh waits for the next walk.
+  bool has_poll_request_ = false;             // So does a caller of Refresh or PollView.
+  uint64_t requested_position_ = 0;           // The greatest argument of ReadUpTo.
   std::set<uint64_t> copied_slots_;
   End end_;
   // The greatest position that any segment or mirror reports as durable.
   uint64_t reported_position_ = 0;
   std::shared_ptr<const LogView> view_;
+  Condition view_published_;
   Coalescer first_head_reader_;
   Coalescer refresher_;
   Coalescer sealer_;
