@@ -220,17 +220,16 @@ class FaultInjection {
 
   // Both halves keep their callers and the store.
   Task<> PartitionPeers() {
-    Network& network = fleet_.cluster().network();
-    for (size_t first = 0; first < fleet_.size() / 2; ++first) {
-      for (size_t second = fleet_.size() / 2; second < fleet_.size(); ++second) {
-        network.SetLink(GetNode(first).address(), GetNode(second).address(),
-                        LinkState::kRetransmitting);
-        network.SetLink(GetNode(second).address(), GetNode(first).address(),
-                        LinkState::kRetransmitting);
-      }
-    }
-    co_await WaitForEnd();
-    network.RestoreLinks();
+    return CutLinks([this](size_t first, size_t second) {
+      return first < fleet_.size() / 2 && second >= fleet_.size() / 2;
+    });
+  }
+
+  // Both zones still reach the third.
+  Task<> PartitionTwoZones() {
+    return CutLinks([this](size_t first, size_t second) {
+      return fleet_.GetZone(first) == 0 && fleet_.GetZone(second) == 1;
+    });
   }
 
   // The leader of the first extra table and the node that is taking it over both restart.
@@ -395,6 +394,21 @@ class FaultInjection {
     SetStoreFaults(rules);
   }
 
+  // Cuts both directions of each pair of nodes for which `is_cut` holds in one order.
+  Task<> CutLinks(std::function<bool(size_t, size_t)> is_cut) {
+    Network& network = fleet_.cluster().network();
+    for (const size_t first : ListAllNodes()) {
+      for (const size_t second : ListAllNodes()) {
+        if (is_cut(first, second) || is_cut(second, first)) {
+          network.SetLink(GetNode(first).address(), GetNode(second).address(),
+                          LinkState::kRetransmitting);
+        }
+      }
+    }
+    co_await WaitForEnd();
+    network.RestoreLinks();
+  }
+
   Task<> ApplyFactor(std::function<void(double)> set_factor) {
     set_factor(parameters_.fault_factor);
     co_await WaitForEnd();
@@ -487,6 +501,7 @@ constexpr auto kFaults = std::to_array<NamedFault>({
     {"restart_all_and_list", &FaultInjection::RestartAllNodesAndList},
     {"rolling_restart", &FaultInjection::RestartMachinesInTurn},
     {"partition", &FaultInjection::PartitionPeers},
+    {"partial_partition", &FaultInjection::PartitionTwoZones},
     {"dead_claimant", &FaultInjection::KillClaimant},
     {"slow_store_and_kill", &FaultInjection::SlowDownStorePathAndKill},
     {"churn", &FaultInjection::FailNodesInTurn},

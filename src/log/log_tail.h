@@ -28,6 +28,8 @@ struct LogView {
   // The first slot that has neither a segment nor a copy. Slots between `segments` and this one
   // hold the start of an unfinished record.
   uint64_t end_position = 0;
+  // The objects that a listing has shown after that slot. They take no effect yet.
+  uint64_t later_object_count = 0;
   // The slot at `end_position` holds a seal, and no slot that could repeat it is empty (S7).
   bool is_sealed = false;
   std::vector<uint64_t> extra_seals;  // The seals in those later slots.
@@ -89,6 +91,7 @@ class LogTail {
     bool has_foreign_segment = false;
     bool is_forked = false;
     bool follows_fence = false;  // These slots were read after `has_fence_` was set.
+    uint64_t later_object_count = 0;
     std::vector<uint64_t> empty_slots;
     std::vector<uint64_t> extra_seals;
   };

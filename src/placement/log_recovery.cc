@@ -157,7 +157,9 @@ Task<Result<bool>> LogRecovery::ObserveSilentWriter(TimePoint deadline) {
   if (view->head.state() != pb::Head::OPEN) {
     co_return false;
   }
-  if (detector_->Observe({start_time, now, latency, view->end_position})) {
+  // A log does not stand still while segments arrive behind a slow one.
+  if (detector_->Observe(
+          {start_time, now, latency, view->end_position + view->later_object_count})) {
     EraseReleasedTerms(*view, terms_);  // Their takeovers may still be loading.
     co_return !terms_.empty();
   }

@@ -173,6 +173,28 @@ TEST_P(FailoverTest, BusyLeaderBehindARefusingLinkReleasesWithoutASeal) {
   EXPECT_EQ(GetSealCount(), 0);
 }
 
+TEST_P(FailoverTest, UnreachableLeaderWithOneSlowSlotReleasesWithoutASeal) {
+  const BackgroundLoad private_load(leader, "private");
+  WarmUp();
+  const LogWriter& writer = leader.core().components().own_log.GetSession()->writer();
+  // These writes and those that repeat the first take 1.5 s. The later ones succeed meanwhile.
+  std::set<std::string> slow_keys;
+  for (uint64_t offset = 1; offset <= 1 + kMaxRepeatDistance; ++offset) {
+    slow_keys.insert(
+        ObjectId::ForSegment(writer.log(), writer.GetAppendedPosition() + offset).ToKey());
+  }
+  const TimePoint end_time = cluster.scheduler().GetTime() + 1500ms;
+  leader.store().SetInterceptor([&](const sim::StoreEvent& event) {
+    const bool is_slow =
+        event.method == StoreMethod::kPut && !event.is_reply && slow_keys.contains(event.key);
+    return std::max(Duration::zero(), is_slow ? end_time - cluster.scheduler().GetTime() : 0s);
+  });
+  cluster.network().SetAllLinks("leader", sim::LinkState::kDropping);
+  EXPECT_THAT(Publish(peer, "shared", "second"), IsCommitted());
+  leader.store().SetInterceptor(nullptr);
+  EXPECT_EQ(GetSealCount(), 0);
+}
+
 TEST_P(FailoverTest, TwoWritersAcrossAPartitionTakeShortTurns) {
   EXPECT_THAT(Publish(leader, "pair", "first"), IsCommitted());
   cluster.network().SetAllLinks("leader", sim::LinkState::kDropping);
