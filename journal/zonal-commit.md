@@ -23,7 +23,7 @@ Every answer of a bucket was followed by a read of its `identity` (S51). The cou
 | Publish; resolve | 63 / 105; 44 / 93 | 28 / 47; 13 / 36 |
 
 The sharded emulator keeps a key on one machine, and ignores the bucket when it chooses that. So one machine of 8 cores was offered more requests than all 30 get for standard logs, and each commit waited for two of them. Hedges added to
-that. The simulator has no limit for a key, so it shows the counts but not the collapse, and only a fleet run can confirm that nothing else contributes. AWS documents no such limit for a directory bucket, but a design should not rely on that.
+that. The simulator has no limit for a key, so it shows the counts but not the collapse, and only a fleet run can confirm that nothing else contributes. The limit of one key on AWS is unknown.
 
 ## The design
 
@@ -35,7 +35,7 @@ The writer's read of its own mirror replaces both reads (S210-S213). `src/zonal/
 - **One fenced mirror suffices,** instead of two, since a checked answer always needs all three. So sealers, repairs and callers of `FenceHead` that create no seal share one function in `LogFence`.
 - **The mirror's value states that it was overwritten.** The prototype relied on the guard's last seen revision, which can be evicted.
 - **An update of a mirror sends no read first,** and a round of slot reads sends none of the head.
-- **Readers share their identity checks.** A reader has no mirror of its own, and a move of a table read the identity about 50 times. With 94 moves a second, that key still got 9,300 GETs a second before this change. No later run had that many
+- **Readers share their identity checks.** A reader has no mirror of its own, and each move of a table reads dozens of slots. With 94 moves a second, that key still got 9,300 GETs a second before this change. No later run had that many
   moves, so the gain is not measured.
 
 | Read proof, with the reference workload on 9 nodes | Resolve | Slots read per second | All zonal GETs per second |
