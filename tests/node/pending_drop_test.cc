@@ -513,6 +513,24 @@ TEST_F(PendingDropTest, KnownBugAnUndoIntoAnotherTableKeepsHiddenPartsOnlyForThe
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hidden_part_count, 2), "hidden_part_count");
 }
 
+TEST_F(PendingDropTest, EveryShardAppliesTheUndoPeriodAndTheSqlAttributeOfItsTable) {
+  SetUndoPeriod(1min);
+  const NamespaceProperties properties{.attributes = {{"duckdb_table", "1"}}, .undo_period = 60min};
+  ASSERT_THAT(Commit(*node_, {{SetProperties{"table", properties}}}), IsCommitted());
+  InsertParts("table", "p", 20);
+  SplitTable("table");
+  for (const std::string& name : ListNames(*node_, "table")) {
+    Transaction removal{{Remove{"table", name}}};
+    removal.principal = "s3-key:key";
+    EXPECT_THAT(Commit(*node_, removal), IsRefused(Reason::kReadOnly));
+  }
+  const Drop drop{"table"};
+  const Outcome outcome = Commit(*node_, {{drop}});
+  RunFor(10min);
+  ASSERT_EQ(UndoDrop(drop, outcome, "table").message(), "");
+  EXPECT_THAT(ListNames(*node_, "table"), SizeIs(20));
+}
+
 TEST_F(PendingDropTest, AJoinIgnoresTheMisplacedShadowsOfTheRoot) {
   InsertParts("table", "first", 1);
   SplitTable("table");

@@ -148,6 +148,11 @@ def test_the_commands_set_show_and_delete(cluster, client, namespace):
     assert list(client.list_namespaces(prefix=namespace)) == []
 
 
+def test_the_undo_period_of_a_table_is_returned(client, namespace):
+    expect_committed(client.commit([deed.SetProperties(namespace, undo_period_ms=48 * HOUR_MS)]))
+    assert client.get_properties(namespace).undo_period_ms == 48 * HOUR_MS
+
+
 def test_a_drop_of_the_deletion_markers_is_rejected(client, namespace):
     create_table(client, namespace)
     expect_committed(client.commit([deed.DeleteNamespace(namespace)]))

@@ -1,4 +1,4 @@
-"""Processes of 0.4.0 of each kind are paused during the upgrade, and then resumed."""
+"""Processes of 0.4.0 and 0.6.0 of each kind are paused during the upgrade, and then resumed."""
 
 import contextlib
 import http.client
@@ -37,6 +37,11 @@ SPLIT_OPTIONS = (
 WRITE_INTERVAL_S = 0.05  # Keeps a listing within one page.
 
 
+@pytest.fixture(params=["0.4.0", "0.6.0"])
+def old_deed(request, last_deed, format_5_deed):
+    return last_deed if request.param == "0.4.0" else format_5_deed
+
+
 @pytest.fixture
 def store(start_cluster):
     return start_cluster(1, "--in-memory", "--no-gc", "--zonal-logs", "--pool", "s3://deed/unused")
@@ -67,12 +72,12 @@ def run_writer(node, prefix, is_stopped, acknowledged):
 
 @pytest.mark.parametrize("has_zonal_logs", [False, True])
 def test_busy_fleet_loses_nothing_and_commits_nothing(
-    has_zonal_logs, start_node, last_deed, environment
+    has_zonal_logs, start_node, old_deed, environment
 ):
     if has_zonal_logs:
-        start_node(last_deed, "a").kill(signal.SIGTERM)
-        run_deed("zonal", "enable", *ZONAL_BUCKETS, env=environment, executable=last_deed)
-    old_nodes = [start_node(last_deed, name, *SPLIT_OPTIONS) for name in "abc"]
+        start_node(old_deed, "a").kill(signal.SIGTERM)
+        run_deed("zonal", "enable", *ZONAL_BUCKETS, env=environment, executable=old_deed)
+    old_nodes = [start_node(old_deed, name, *SPLIT_OPTIONS) for name in "abc"]
     acknowledged, is_stopped = {}, threading.Event()
 
     def get_counter_sum(name):
@@ -108,9 +113,9 @@ def test_busy_fleet_loses_nothing_and_commits_nothing(
     assert_pool_has(node, environment, parts)
 
 
-def test_gateway_neither_writes_nor_serves_a_replaced_object(start_node, last_deed, environment):
+def test_gateway_neither_writes_nor_serves_a_replaced_object(start_node, old_deed, environment):
     environment |= GATEWAY_CREDENTIALS
-    old_node = start_node(last_deed, "old", *GATEWAY_ARGUMENTS)
+    old_node = start_node(old_deed, "old", *GATEWAY_ARGUMENTS)
     old_bucket = open_bucket(old_node)
     old_bucket.put("key", b"old")
     assert old_bucket.get("key") == b"old"
@@ -127,15 +132,13 @@ def test_gateway_neither_writes_nor_serves_a_replaced_object(start_node, last_de
     assert bucket.get("key") == b"new"
 
 
-def test_command_with_an_upload_in_flight_fails(
-    start_node, last_deed, store, environment, tmp_path
-):
-    old_node = start_node(last_deed, "old")
+def test_command_with_an_upload_in_flight_fails(start_node, old_deed, store, environment, tmp_path):
+    old_node = start_node(old_deed, "old")
     parts = publish_parts([old_node], "old")
     old_node.kill(signal.SIGTERM)
     directory = write_directory(tmp_path / "part", create_files(1, 2 << 20))
     store.set_faults(key_prefix="upgraded/blobs/", methods=["PUT"], error_before_apply=1)
-    with run_command(environment, last_deed, "publish", "table_0", "late", directory) as command:
+    with run_command(environment, old_deed, "publish", "table_0", "late", directory) as command:
         wait_until(
             lambda: sum(key.startswith("registrations/") for key in list_objects(environment)) == 2
         )
@@ -148,13 +151,13 @@ def test_command_with_an_upload_in_flight_fails(
 
 
 def test_backup_does_not_change_an_upgraded_destination(
-    start_node, last_deed, store, environment, tmp_path
+    start_node, old_deed, store, environment, tmp_path
 ):
-    source = start_node(last_deed, "source")
+    source = start_node(old_deed, "source")
     parts = publish_parts([source], "old")
     destination = environment | {"DEED_POOL": "s3://deed/backup"}
     arguments = ("backup", "--to", destination["DEED_POOL"])
-    run_deed(*arguments, env=environment, executable=last_deed)
+    run_deed(*arguments, env=environment, executable=old_deed)
     source.commit({"type": "drop", "namespace": "table_0"}).expect(200)
     source.publish("table_1", "staged", {}).expect(200)
     source.publish("table_1", "blocked", create_files(1, 2 << 20)).expect(200)
@@ -163,7 +166,7 @@ def test_backup_does_not_change_an_upgraded_destination(
     log_path = tmp_path / "backup.log"
     with (
         log_path.open("wb") as log,
-        run_command(environment, last_deed, *arguments, stderr=log) as command,
+        run_command(environment, old_deed, *arguments, stderr=log) as command,
     ):
         wait_until(
             lambda: run_deed("ls", ".deed-backup", "--prefix", "staged/", env=destination).stdout

@@ -77,7 +77,10 @@ def test_gateway_reads_a_table_but_does_not_change_it(attach, store):
     keys = bucket.list_keys()
     (key,) = (key for key in keys if key.startswith("data/"))
     assert bucket.get(key).startswith(b"PAR1")
+    upload_id = bucket.create_upload("data/large")
+    etags = {1: bucket.put("data/large", b"1", uploadId=upload_id, partNumber=1)}
     for response in (
+        bucket.complete_upload("data/large", upload_id, etags),
         bucket.request("PUT", "data/rows.parquet", bucket.get(key)),
         bucket.request("PUT", key, b"other"),
         bucket.copy(f"main.orders/{key}", "data/copy"),
