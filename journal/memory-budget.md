@@ -17,6 +17,7 @@ limit of 4 GiB. Bodies above 4 MiB each held one of 16 threads, so 16 clients at
 | The classes of reads and messages queue their large reservations separately. | A slow client can keep a class from emptying, and a large waiter would then [block all others](bugs/large_read_behind_slow_client_blocks_all_reads.md). |
 | A small body and its part share one reservation. | Requests that hold a body while they wait for a second reservation can deadlock. |
 | A listing reserves its largest possible page before it runs. | Its size is known only after the memory is allocated. |
+| A listing gives that memory up while it waits for a failed leader, and waits with a page of one part. | About 100 such listings held all of it, so a healthy table's took 3.8 s. It now takes 170 to 340 ms. A smaller reservation for all listings would break the limit. |
 | Slow clients are disconnected only in a shortage, newest request first. | A fixed minimum rate would fail slow links on an idle node. The oldest requests finish even if every client is slow. |
 | A stream discards its read-ahead behind a stalled consumer. | Those bytes can be read again. |
 

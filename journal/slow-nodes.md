@@ -46,6 +46,20 @@ Until 0.4.0, a saturated node that completed no more operations than before coun
 
 The capacity now falls only after 2 s of congestion, so that a node that lags at its start still accepts its tables. That change was not measured alone.
 
+## Lost time instead of late timers
+
+The detector counted late timers, so a pause of 600 ms counted as little as three lags of 16 ms, and the timely timers after it cancelled that. A leader that was stopped again and again was never degraded.
+A prototype added a second signal beside the count. Now one signal replaces both: the sum of the lags, less a quarter of the time between them. A lag counts only as far as it repeats a recent one, so a single pause has no effect.
+A thread is starved if its CPU time explains less than half of that lag. That replaces the limit of 15% on its share of a core, which a busy leader that stutters exceeds.
+
+| Real processes, one run each: the other callers' p99 after 5 s, in ms | 0.6.0 | The prototype | Lost time, on a busier machine whose healthy p99 is about 240 |
+|---|---|---|---|
+| Stopped for 250 of 500 ms | 413 | 161 | 224 |
+| Stopped for 600 of 1,100 ms | 609 | 164 | 259 |
+| Stopped for 36 of 40 ms | 250 | | 244 |
+
+`starved_machine` recovers in 3.25 to 6.5 s over 14 seeds, both before and after. Its threads are hardly late, so the test of the network decides it, after a random wait.
+
 ## What remains
 
 A core that is slow from the start of its node has no better duration to compare with. The node sheds tables, but does not report itself degraded.

@@ -82,3 +82,65 @@ With the faster walk, the last first commit takes 0.97 to 1.0 s after a kill, an
 in one run at a load average of about 35.
 
 The other shards of a split table keep 0.88 to 1.11 times their p99 if ids are aligned. With plain ids it is 3.6 to 5 times, because a publish also waits for the shard of its id (S48).
+
+## The chain in 0.7.0
+
+On the fleet, a killed leader's tables committed after 2.2 to 2.4 s. In the simulator, the fence came 380 ms after the kill, since it waited for the load and for two observations that the log stood still.
+
+| `deed-load-sim`, longest first commit in seconds, seeds 1 to 5 | 0.6.0 | With the fence first, and commits in one round trip | With fewer walks too | Target |
+|---|---|---|---|---|
+| `killed_leader` | 1.23 to 1.32 | 0.83 to 1.22 | 0.84 to 1.03; 0.71 to 0.94 on a later build | 0.8 |
+| `paused_leader` | 1.51 to 2.01 | 1.60 to 1.74 | 1.55 to 1.69; 1.59 to 1.85 | 1.2 |
+
+The fence alone took seed 1 of `killed_leader` from 1.24 to 1.05 s. These are single runs of all changes together:
+
+| Case | 0.6.0 | 0.7.0 |
+|---|---|---|
+| `killed_leader_300_nodes`, which has little load | 1.55 | 0.91 |
+| 60 nodes on 6 machines with shared links and cores; one machine is killed | 1.66 | 1.12 |
+| The same, and a zone falls silent | 1.99 | 2.01 |
+
+### The fence comes first
+
+The prototype fenced as soon as a leader that had lately answered refused a connection. A firewall that starts to reject looks the same, and `BusyLeaderBehindARefusingLinkReleasesWithoutASeal` failed.
+
+| Option | Verdict |
+|---|---|
+| Accept one seal, and weaken the test | A healthy leader would lose all its tables. |
+| Watch the log for 100 ms beside the load | The writes of a killed process still arrive in that time. |
+| Require a FIN on an established connection | Chosen. The kernel sends it for a process that exits, and a firewall only drops or resets. A socket with unread bytes is reset instead, so any caller's FIN counts. |
+
+A refusal without a FIN now gets a release request, so the third path, which only watched the log, is gone.
+
+The first version broke S131. If the first walk ended while the fence was in flight, the sealer took its view for one that followed the fence. That race existed before, but needed a sealer without a view, which was rare.
+No test failed; it showed while reading the code. Each view now records whether its last slots were read after the fence and the revocation. That also saves the second walk of a long log. A sealer does not read its own seals back either.
+
+### Witnesses
+
+All three suspected defects were real, and `tests/node/witness_query_test.cc` has a test for each.
+
+| Defect | Now |
+|---|---|
+| An error reply counted as position 0. | It is repeated for 300 ms. |
+| The servers were asked only when the detection began. | They are asked again after the fence, beside the walk, unless the writer had exited. |
+| One server that answered only pings delayed each seal by 3 s. A successor that had not heard from the writer also asked all servers a second time, after the walk. | A round ends when no answer has come for about 400 ms. The registered servers are part of the first round. |
+
+A tree of queries would spare the successor its handshakes, but each silent inner node would add a timeout. It was not built. Whether this query caused the fleet's extra second is not established: the simulator has no handshakes, which cost 4.5 ms a pair there.
+
+### Reads
+
+A read of an exited leader's table now has the successor take over. Before, each reader loaded the log, and the subscribers of 2,000 idle tables sent about 4,000 GETs a second until the collector's next round.
+Both the reader and the successor must be refused, so one node's firewall takes no table from its leader. The readers of a silent leader still read the store: in a partition, their takeovers would pull tables away from the writers.
+
+### A slow slot is no standstill
+
+After a store outage on full links, 4 of 12 seeds sealed a healthy leader. Its pings failed, and its oldest slot was late while later segments kept arriving. Those now count as progress.
+
+### What stands in the way
+
+- **A killed leader** needs five writes in a row: the fence, the seals, the binding, the marker and the commit. The median table commits after about 0.75 s, and the slowest of dozens meets the tail of the last three.
+- **A paused leader** is fenced only after 0.9 s: 300 ms to suspect it, 100 for the release request, 400 of grace, and 100 for the last look. An idle leader behind a complete partition needs that grace to release, and a pause of 600 ms must cause no seal.
+  A silent zone takes the same path.
+- **A rolling restart** moves each table with three writes in a row.
+
+[The handover of whole logs](log-handover.md) removes two of the writes. The grace can go only once calls can pass through the store.
