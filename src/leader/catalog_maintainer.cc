@@ -512,6 +512,9 @@ Task<Status> CatalogMaintainer::CompactTiers(SessionPointer session, ShardLeader
 
 // A later flush shadows only parts that are live in `list`, so the range stays valid (S263).
 Task<Status> CatalogMaintainer::ExciseRange(SessionPointer session, ShardLeaderPointer shard) {
+  if (!CanExciseRange(*session, *shard)) {  // Other tasks have run since this one was spawned.
+    co_return Status();
+  }
   const CatalogRunList list = shard->state().part_table().runs();
   RemovedRangeHints& hints = shard->catalog_work().removed_ranges;
   const auto reservation = ReserveTiers(shard->catalog_work(), list.tiers().front().GetNumber());

@@ -175,7 +175,7 @@ class Participant {
   // Returns a position that covers the parts whose contents the lock reads. A busy shard always has
   // later records in flight, which would take a store write longer.
   uint64_t GetCopiedPosition() const {
-    if (lock_step_.reads_all_parts()) {
+    if (lock_step_.reads_all_parts() || lock_step_.reads_all_contents()) {
       return shard_->appended_position();
     }
     uint64_t position = 0;

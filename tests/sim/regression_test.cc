@@ -6,6 +6,7 @@
 #include "routing/outcomes/evidence.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
+#include "sim/stored_message.h"
 
 namespace deed::sim {
 namespace {
@@ -45,6 +46,45 @@ TEST(RegressionTest, LateSealInACollectedSlotIsNoCorruption) {
   EXPECT_EQ(node.Run(node.ReadFiles(*part)).code(), StatusCode::kExpired);
   EXPECT_EQ(node.Run(VerifyEvidence(node.pool(), *outcome, node.runtime().GetTime() + 5s)).code(),
             StatusCode::kExpired);
+}
+
+TEST(RegressionTest, ExchangeStagesNoPartBeforeItsSegmentIsStored) {
+  Cluster cluster;
+  SimNode& source = cluster.StartNode("source");
+  ASSERT_EQ(source.Run(PublishPart(source, "first"))->kind, OutcomeKind::kCommitted);
+  SimNode& target = cluster.StartNode("target");
+  ASSERT_EQ(target.Run(target.Publish({"target", "first", nullptr}, {{"file", "bytes"}}))->kind,
+            OutcomeKind::kCommitted);
+  const Transaction exchange{{ExchangeNamespaces{"table", "target"}}};
+  // The first exchange binds an internal namespace, which the delay would hold back.
+  ASSERT_EQ(target.Run(target.core().Commit(exchange))->kind, OutcomeKind::kCommitted);
+  cluster.scheduler().RunFor(2s);
+  std::vector<std::string> writers;  // Of the segments that add the part "late" under any prefix.
+  cluster.server().SetObserver([&](const AppliedChange& change) {
+    if (change.is_delete || DecodeTrailer(change.body)->kind != ObjectKind::kSegment) {
+      return;
+    }
+    const auto segment = DecodeOrAbort<pb::Segment>(change.body);
+    for (const pb::Change& logged : segment.changes()) {
+      for (const pb::Part& part : logged.added()) {
+        if (part.name().ends_with("late")) {
+          writers.emplace_back(change.client);
+        }
+      }
+    }
+  });
+  const TimePoint end_time = cluster.scheduler().GetTime() + 1s;
+  source.store().SetInterceptor([&](const StoreEvent& event) {
+    return event.method == StoreMethod::kPut && !event.is_reply
+               ? std::max(end_time - cluster.scheduler().GetTime(), Duration::zero())
+               : Duration::zero();
+  });
+  const auto publish = SpawnFuture(source.tasks(), PublishPart(source, "late"));
+  cluster.scheduler().RunFor(10ms);
+  EXPECT_EQ(target.Run(target.core().Commit(exchange))->kind, OutcomeKind::kCommitted);
+  EXPECT_EQ(source.Run(publish.Take())->kind, OutcomeKind::kCommitted);
+  ASSERT_GT(std::ranges::count(writers, "target"), 0);
+  EXPECT_EQ(writers.front(), "source");
 }
 
 TEST(RegressionTest, NodeWithASlowClockGetsIdsWellAboveTheHorizon) {
