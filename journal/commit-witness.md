@@ -66,6 +66,17 @@ a pause after each late reply made one seed never recover. Over eight seeds, a l
 
 With `--commit-witness=false`, eight seeds of that scenario gave the same result as 0.6.0, which checks the division of `head_monitor.cc`.
 
+## Seed 4378 of the prototype
+
+That seed failed with "the collector never removes" a blob. Its rounds are so small that each folds only a few checkpoints, and a collector that is behind neither sweeps nor condemns. The check counts 500 such rounds as
+progress, and then starts its timeout. With the zonal path of 0.6.0, the backlog of the seed ends after 566 rounds, within that timeout. With the prototype's it takes 709, presumably because the faster log has written more
+checkpoints. With a budget of 2,000 rounds, the prototype passes. So the collector was making progress throughout, and the cause is the budget of the check, which was left unchanged.
+
+## A simulated restore with a witness
+
+Each seed of the feature `identity` restores a leader whose head names a witness. Once it has read its open head, the store is replaced by one in which its log was sealed and collected. No clock advances, and the witness keeps
+its token, so only the tombstones can stop it. Without them, seed 33 commits a name twice.
+
 ## Effect on other features
 
 | Feature | Effect |

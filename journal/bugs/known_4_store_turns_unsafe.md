@@ -25,7 +25,7 @@ after each write instead of beside it. It would leave the stale reads above.
 
 ## What the order of the requests closes
 
-S99 leaves a defect that begins after a sealer's check, or affects only the old leader's path or the zonal buckets. The leader reads its head after each write (S5), and the sealer walks after
+S99 leaves a defect that begins after a sealer's check, or affects only the old leader's path or the zonal buckets. The leader reads its head or asks its witness after each write (S5, S201), and the sealer walks after
 its fence (S131). So [a seal replaces no acknowledged segment](known_k1_unsafe_store_loses_commit.md), and a segment that replaces a seal is not acknowledged.
 
 A [fence object](unsafe_store_reopens_sealed_log.md) keeps a delayed write of the head from reopening the log, and a [nonce](known_k1_stale_reads_hide_commit.md) exposes a cache. These losses remain:
@@ -35,6 +35,7 @@ A [fence object](unsafe_store_reopens_sealed_log.md) keeps a delayed write of th
 | A delayed seal replaces an unacknowledged segment, which another node may have read and served. | `REACH_SEAL_REPLACES_SEGMENT` in `model/unsafe_store.pml` |
 | [A delayed segment replaces a seal](delayed_segment_replaces_seal.md). | Its script |
 | A proxy repeats a write of the head that it has answered. | `ReopenedHeadTest.KnownBugProxyRepeatsAnAnsweredWriteOfTheHead` |
+| The sealer cannot reach the [commit witness](../commit-witness.md), and the writer's clock stops. | `WitnessedLogTest.KnownBugSealerMissesTheWitnessOfAPausedMachineOnAnUnsafeStore` |
 | A delayed write replaces a binding. | The argument below |
 | The store answers from an outdated replica. | `REACH_STALE_HEAD_LOSES_SEGMENT` |
 
