@@ -35,8 +35,7 @@ inline void ScaleFlowConstants(FlowTuning& tuning, const std::function<double()>
             tuning.min_base_latency, tuning.min_queued_read_count, tuning.min_store_queue_duration,
             tuning.queued_read_factor);
   scale_all(tuning.redundant_fraction, tuning.max_balance_bytes, tuning.max_free_copy_bytes,
-            tuning.max_hedge_burst, tuning.extra_bulk_burst, tuning.extra_control_burst,
-            tuning.max_overdue_copy_cost, tuning.overdue_copies_per_second);
+            tuning.max_hedge_burst);
   scale_all(tuning.max_busy_inline_bytes, tuning.max_busy_inline_merge_bytes, tuning.pack_timeout,
             tuning.pack_suspension, tuning.max_concurrent_background_bytes,
             tuning.max_background_pack_bytes, tuning.min_late_duration, tuning.backlog_lifetime);

@@ -54,6 +54,34 @@ class FaultInjection {
     return WaitForEnd();
   }
 
+  // After one second that measures the usual rate of the requests for logs, their queue serves that
+  // rate divided by the factor. After the fault it serves 1.25 times that rate.
+  Task<> SaturateLogQueue() {
+    const uint64_t initial_count = fleet_.log_request_count();
+    co_await Sleep(fleet_.runtime(), 1s);
+    const auto usual_rate = static_cast<double>(fleet_.log_request_count() - initial_count);
+    fleet_.SetLogQueueCapacity(
+        {usual_rate / parameters_.fault_factor, end_time_, 1.25 * usual_rate});
+    co_await WaitForEnd();
+  }
+
+  // The store answers the requests for the victim's log late, without a queue or a 503.
+  Task<> SlowDownLogPartition() {
+    const std::string log_id = GetNode(FindVictim()).core().GetStatus().log_id;
+    SetStoreFaults(
+        {{.key_prefix = "logs/" + log_id + "/", .latency_multiplier = parameters_.fault_factor}});
+    return WaitForEnd();
+  }
+
+  // The store answers a random 9% of the requests with 503 for 3 s. The kill follows after 1 s.
+  Task<> KillMachineAfterThrottling() {
+    SetStoreFaults({{.throttle = 0.09}});
+    co_await Sleep(fleet_.runtime(), 3s);
+    SetStoreFaults({});
+    co_await Sleep(fleet_.runtime(), 1s);
+    co_await KillMachine();
+  }
+
   // Every node reads one large file three times as often as its prefix admits. The workload has no
   // other key under that prefix, and these reads count in no metric.
   Task<> ThrottleBlobReads() {
@@ -477,6 +505,9 @@ constexpr auto kFaults = std::to_array<NamedFault>({
     {"brownout", &FaultInjection::DegradeStore},
     {"lost_read_replies", &FaultInjection::LoseReadReplies},
     {"store_outage", &FaultInjection::LoseAllReplies},
+    {"saturated_logs", &FaultInjection::SaturateLogQueue},
+    {"slow_log", &FaultInjection::SlowDownLogPartition},
+    {"kill_after_throttling", &FaultInjection::KillMachineAfterThrottling},
     {"throttled_prefix", &FaultInjection::ThrottleBlobReads},
     {"zonal_outage", &FaultInjection::CutOffZonalBucket},
     {"double_zonal_outage", &FaultInjection::CutOffTwoZonalBuckets},

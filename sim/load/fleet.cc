@@ -148,6 +148,20 @@ Duration Fleet::ReserveStoreTime(const StoreEvent& event) {
   return event.is_reply ? Duration::zero() : store_idle_time_ - now;
 }
 
+Duration Fleet::ReserveLogQueueTime(const StoreEvent& event) {
+  if (event.is_reply || !event.key.starts_with("logs/")) {
+    return Duration::zero();
+  }
+  ++log_request_count_;
+  const TimePoint now = runtime_.GetTime();
+  log_queue_idle_time_ = std::max(log_queue_idle_time_, now);
+  const double rate = log_queue_idle_time_ < log_queue_capacity_.change_time
+                          ? log_queue_capacity_.requests_per_second
+                          : log_queue_capacity_.later_requests_per_second;
+  log_queue_idle_time_ += rate == 0 ? Duration::zero() : std::chrono::ceil<Duration>(1s / rate);
+  return log_queue_idle_time_ - now;
+}
+
 // Processor sharing: all threads of the machine slow down by one factor, those of its network too.
 Task<> Fleet::ShareCores(size_t machine) {
   const std::vector<size_t> indexes = ListMachineNodes(machine);
@@ -189,7 +203,8 @@ Task<> Fleet::StartNode(size_t index) {
                    kStoreMethodNames[std::to_underlying(event.method)], event.key, event.body_bytes,
                    event.is_reply ? GetCodeName(event.code) : "sent");
       }
-      return std::max(DelayStoreEvent(servers_[index], node, event), ReserveStoreTime(event));
+      return std::max({DelayStoreEvent(servers_[index], node, event), ReserveStoreTime(event),
+                       ReserveLogQueueTime(event)});
     });
     if ((co_await SpawnFuture(node.tasks(), node.Start()).Take()).ok()) {
       servers_[index].node = &node;

@@ -66,6 +66,16 @@ class Fleet {
   void KillNode(size_t index);
   // A shutdown as on SIGTERM.
   Task<> StopNode(size_t index);
+  // Of one queue for the requests to the keys of logs. It sends no 503, and also serves the
+  // requests whose sender has left.
+  struct LogQueueCapacity {
+    double requests_per_second = 0;  // 0 is unlimited.
+    TimePoint change_time;
+    double later_requests_per_second = 0;
+  };
+  void SetLogQueueCapacity(const LogQueueCapacity& capacity) { log_queue_capacity_ = capacity; }
+  uint64_t log_request_count() const { return log_request_count_; }
+
   // Holds back the requests that the process sends to the store before `end_time`.
   void StallStoreRequests(size_t index, TimePoint end_time) {
     servers_[index].stall_end_time = end_time;
@@ -188,6 +198,7 @@ class Fleet {
   // Returns the time for which the event waits.
   Duration DelayStoreEvent(Server& server, SimNode& node, const StoreEvent& event);
   Duration ReserveStoreTime(const StoreEvent& event);
+  Duration ReserveLogQueueTime(const StoreEvent& event);
   Task<> ShareCores(size_t machine);
 
   const Parameters& parameters_;
@@ -198,6 +209,9 @@ class Fleet {
   std::map<size_t, double> stolen_fractions_;  // By machine.
   double opened_connection_count_ = 0;
   TimePoint store_idle_time_;  // When the queue of Parameters::store_mib_per_second is empty.
+  LogQueueCapacity log_queue_capacity_;
+  TimePoint log_queue_idle_time_;
+  uint64_t log_request_count_ = 0;
   Cluster cluster_;
   SimRuntime runtime_{cluster_.scheduler()};
   TaskScope core_schedulers_{runtime_};

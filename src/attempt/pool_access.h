@@ -72,7 +72,7 @@ struct PoolAccess {
   std::shared_ptr<CpuLoad> cpu_load = std::make_shared<CpuLoad>();
   SlotRouter* slot_router = nullptr;  // Without it, each key is in `store` alone.
   bool is_background = false;
-  double request_cost = 1;  // The share of the node's rate limit that one request takes.
+  double request_cost = 1;  // The share of the node's rate limit that one write takes.
   RequestPolicy control_writes = {LatencyTracker(60ms)};
   RequestPolicy bulk_writes = {LatencyTracker(200ms)};
   RequestPolicy control_reads = {LatencyTracker(30ms)};

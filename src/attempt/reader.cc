@@ -16,8 +16,6 @@
 namespace deed {
 namespace {
 
-constexpr Duration kMinStallDuration = 1s;
-
 // Sends a request, and more copies while no reply arrives and none of them makes progress.
 class HedgedRead {
  public:
@@ -25,27 +23,22 @@ class HedgedRead {
       : pool_(pool), request_(request), context_(std::move(context)) {}
   HedgedRead(const HedgedRead&) = delete;
   HedgedRead& operator=(const HedgedRead&) = delete;
-  // A read that its caller cancels early shows nothing about the store.
-  ~HedgedRead() {
-    if (is_answered_ || runtime_.GetTime() < creation_time_ + kMinStallDuration) {
-      controller_.budget().Refund(overdue_count_, 0);
-    }
-  }
 
   // Returns the first reply that is no transient error, or the error of the last copy in flight.
   Task<Result<GetReply>> Run(std::optional<TimePoint> first_try_time) {
-    DEED_CO_ASSIGN_OR_RETURN(
-        Permit permit,
-        co_await AcquirePermit(pool_, limiter_, context_, request_.traffic_class, first_try_time));
+    if (!context_.permit) {
+      DEED_CO_ASSIGN_OR_RETURN(
+          context_.permit, co_await gate_->Acquire(context_.deadline, first_try_time, is_large_));
+    }
     const TimePoint start_time = runtime_.GetTime();
-    primary_.Spawn(SendCopy(std::move(permit)));
+    primary_.Spawn(SendCopy(*std::exchange(context_.permit, std::nullopt)));
     co_await reply_.RunUntilReady(SendHedges());
     Result<GetReply> result = co_await reply_.Take();
-    is_answered_ = !IsTransient(result.code());
-    if (is_answered_ && request_.traffic_class == TrafficClass::kControl) {
+    const bool is_answered = !IsTransient(result.code());
+    if (is_answered && request_.traffic_class == TrafficClass::kControl) {
       controller_.RecordControlDelay(runtime_.GetTime() - start_time);
     }
-    if (is_answered_) {
+    if (is_answered) {
       controller_.budget().RecordAnswer(result.ok() ? result->body.size() : 0);
       // The wait for an outage to end is not the store's latency.
       policy_.latency.Record(
@@ -88,15 +81,19 @@ class HedgedRead {
       // The length of a suffix is only an upper bound, and most objects are far shorter.
       const bool has_known_size =
           size_bytes_ > kDefaultMetadataBytes && request_.range && request_.range->offset;
-      co_return TryAcquireHedgePermit(pool_, limiter_, has_known_size ? size_bytes_ : 0);
+      const bool can_hedge = gate_->TryStartHedge(send_time) &&
+                             controller_.budget().TrySpend(has_known_size ? size_bytes_ : 0);
+      co_return can_hedge ? std::optional(gate_->Borrow(is_large_)) : std::nullopt;
     }
-    if (!co_await controller_.AcquireOverdueCopy(transfers_.GetOverduePurpose(), 0,
-                                                 context_.deadline)) {
+    const bool is_overtaken = co_await gate_->WaitUntilCopyCanHelp(send_time, context_.deadline);
+    if (runtime_.GetTime() >= context_.deadline ||
+        transfers_.GetStallTime(schedule_.initial_delay()) > runtime_.GetTime()) {
       co_return std::nullopt;
     }
-    ++overdue_count_;
-    Result<Permit> permit =
-        co_await AcquirePermit(pool_, limiter_, context_, request_.traffic_class, send_time);
+    if (is_overtaken) {
+      schedule_.RecordLoss();
+    }
+    Result<Permit> permit = co_await gate_->Acquire(context_.deadline, send_time, is_large_);
     co_return permit.ok() ? std::optional(*std::move(permit)) : std::nullopt;
   }
 
@@ -119,18 +116,16 @@ class HedgedRead {
   RequestContext context_;
   Runtime& runtime_ = pool_.runtime;
   StoreController& controller_ = *pool_.controller;
-  RequestLimiter& limiter_ =
-      controller_.SelectLimiter(controller_.reads(), request_.key, request_.traffic_class);
+  const std::shared_ptr<WindowGate> gate_ = controller_.read_windows().SelectGate(
+      request_.key, GetPriority(pool_, context_, request_.traffic_class));
   RequestPolicy& policy_ = pool_.GetReadPolicy(request_.traffic_class);
   const size_t size_bytes_ = request_.range ? request_.range->length : 0;
+  const bool is_large_ = IsLargeTransfer(size_bytes_);
   HedgeSchedule schedule_{policy_.latency.GetHedgeDelay(size_bytes_)};
   TransferSet transfers_{pool_, request_.traffic_class, size_bytes_};
   Future<Result<GetReply>> reply_;
   Duration reply_latency_{};
-  const TimePoint creation_time_ = runtime_.GetTime();
-  int overdue_count_ = 0;
   bool has_skipped_hedge_ = false;
-  bool is_answered_ = false;
   TaskScope primary_{runtime_};  // The first copy, which gets its full timeout.
   TaskScope hedges_{runtime_};
 };
@@ -270,8 +265,17 @@ Task<Result<ListReply>> ListPage(PoolAccess& pool, ListRequest request, TimePoin
   if (router != nullptr && router->IsOwnToken(request.continuation_token)) {
     co_return co_await router->ListPage(std::move(request), deadline);
   }
-  const auto list = [&](TimePoint request_deadline) {
-    return pool.store.List(request, request_deadline);
+  const auto list = [&](TimePoint request_deadline) -> Task<Result<ListReply>> {
+    const std::shared_ptr<WindowGate> gate = pool.controller->read_windows().SelectGate(
+        request.prefix, pool.GetDefaultPriority(TrafficClass::kControl));
+    const TimePoint start_time = pool.runtime.GetTime();
+    // A page takes far longer than a small object.
+    DEED_CO_ASSIGN_OR_RETURN(Permit permit,
+                             co_await gate->Acquire(deadline, std::nullopt, /*is_large=*/true));
+    request_deadline = std::min(deadline, request_deadline + (pool.runtime.GetTime() - start_time));
+    Result<ListReply> page = co_await pool.store.List(request, request_deadline);
+    RecordReadReply(pool, permit.slot(), page.status(), 0, request_deadline);
+    co_return page;
   };
   DEED_CO_ASSIGN_OR_RETURN(ListReply page, co_await SendWithRetries(pool, deadline, list));
   if (router != nullptr && page.continuation_token.empty()) {

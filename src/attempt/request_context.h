@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <memory>
 #include <optional>
 #include <utility>
 
@@ -7,8 +9,8 @@
 
 namespace deed {
 
-// While the store limits a node, each priority with waiting requests gets a fixed share of the
-// limit, so none starves. Hedges get only what all of them leave.
+// Each priority has its own windows. While the store limits a node's writes, each priority with
+// waiting ones gets a fixed share of the limit, so none starves.
 enum class Priority {
   kLog,         // Segments, and the reads that prove a log open.
   kControl,     // Registers, and the rest of TrafficClass::kControl.
@@ -17,24 +19,64 @@ enum class Priority {
 };
 
 class RequestLimiter;
+class WindowGate;
 
-// The right to send one request now. An unused permit is lost.
+// Counts one request as in flight in the windows of a WindowGate. Its destruction without a reply
+// is a cancellation.
+class WindowSlot {
+ public:
+  WindowSlot(WindowSlot&&) = default;
+  WindowSlot& operator=(WindowSlot&& other) noexcept;
+  ~WindowSlot();
+
+  // See RequestWindow. At most one of them may be called.
+  void RecordAnswer(bool is_large);
+  void RecordError();
+
+  WindowGate& gate() const { return *gate_; }
+
+ private:
+  friend class WindowGate;
+  WindowSlot(std::shared_ptr<WindowGate> gate, TimePoint send_time, uint64_t index,
+             uint64_t bucket_index)
+      : gate_(std::move(gate)), send_time_(send_time), index_(index), bucket_index_(bucket_index) {}
+
+  template <typename Record>
+  void End(Record record);
+
+  std::shared_ptr<WindowGate> gate_;  // Null once the request has ended.
+  TimePoint send_time_;
+  uint64_t index_;
+  uint64_t bucket_index_;
+};
+
+// The right to send one request now: a slot of a window for a read, and a share of a rate limit for
+// a write or a deletion. An unused permit is lost.
 class Permit {
  public:
   Permit(Permit&&) = default;
   Permit& operator=(Permit&&) = default;
 
+  // For a read.
+  WindowSlot& slot() { return slot_.value(); }  // NOLINT(bugprone-unchecked-optional-access)
+
+  // For the others. The limiter that has granted it expects the reply.
   double cost() const { return cost_; }
-  // The limiter that has granted it, and expects the reply.
   RequestLimiter& limiter() const { return *limiter_; }
 
  private:
   friend class RequestLimiter;
+  friend class WindowGate;
   Permit(RequestLimiter& limiter, double cost) : limiter_(&limiter), cost_(cost) {}
+  explicit Permit(WindowSlot slot) : slot_(std::move(slot)) {}
 
-  RequestLimiter* limiter_;
-  double cost_;
+  RequestLimiter* limiter_ = nullptr;
+  double cost_ = 0;
+  std::optional<WindowSlot> slot_;
 };
+
+// The detail of the error of a request that got no permit, and was not sent.
+struct ShedRequest {};
 
 // What a caller passes down to all the requests of one read or write, including the retries.
 struct RequestContext {

@@ -13,6 +13,9 @@ constexpr std::array<double, 4> kPriorityWeights = {28, 6, 3, 1};
 constexpr double kBurstSeconds = 0.02;
 // A waiter counts as a use of the limit this often, so a limit does not expire under it.
 constexpr Duration kMaxWaitStep = 1s;
+// Enough for the bindings and markers of a hundred tables.
+constexpr int kReserveCount = 256;
+constexpr Duration kReserveRefillInterval = 2s;
 
 }  // namespace
 
@@ -33,22 +36,6 @@ RequestLimiter::Request::Request(RequestLimiter& owner, Queue& queue, TimePoint 
 RequestLimiter::Request::~Request() {
   unlink();
   limiter.NotifyNextRequest();
-}
-
-Permit RequestLimiter::Borrow(Priority priority) {
-  const size_t index = std::to_underlying(priority);
-  UpdateBalance();
-  const double cost = priority == Priority::kLog ? log_cost_factor_ : 1;
-  queues_[index].virtual_time += IsLimited() ? cost / kPriorityWeights[index] : 0;
-  return GrantPermit(cost);
-}
-
-std::optional<Permit> RequestLimiter::TryAcquireSpare(double cost) {
-  UpdateBalance();
-  if (IsLimited() && (balance_ < cost || FindNextRequest() != nullptr)) {
-    return std::nullopt;
-  }
-  return GrantPermit(cost);
 }
 
 void RequestLimiter::Refund(double cost) {
@@ -89,8 +76,7 @@ Status RequestLimiter::MakeOverloadError() const {
 
 Task<Result<Permit>> RequestLimiter::Acquire(Priority priority, TimePoint deadline, double cost,
                                              std::optional<TimePoint> first_try_time) {
-  cost *= priority == Priority::kLog ? log_cost_factor_ : 1;
-  if (!IsLimited()) {
+  if (!IsLimited() || (priority == Priority::kControl && !first_try_time && TrySpendReserve())) {
     co_return Permit(*this, cost);
   }
   if (priority == Priority::kData) {
@@ -126,6 +112,16 @@ TimePoint RequestLimiter::UpdateBalance() {
       limit ? std::min(balance_ + (elapsed_s * *limit), std::max(1.0, kBurstSeconds * *limit)) : 0;
   return !limit || balance_ >= 0 ? TimePoint::min()
                                  : now + std::chrono::ceil<Duration>(-balance_ / *limit * 1s) + 1us;
+}
+
+bool RequestLimiter::TrySpendReserve() {
+  const TimePoint now = runtime_.GetTime();
+  const TimePoint refill_time = std::max(reserve_refill_time_, now) + kReserveRefillInterval;
+  if (refill_time > now + kReserveCount * kReserveRefillInterval) {
+    return false;
+  }
+  reserve_refill_time_ = refill_time;
+  return true;
 }
 
 Permit RequestLimiter::GrantPermit(double cost) {

@@ -12,34 +12,25 @@
 
 namespace deed {
 
-// The detail of the error of a request that got no permit, and was not sent.
-struct ShedRequest {};
-
-// Grants the permits for one kind of request, at the rate that its RateController sets, in weighted
-// fair order of their priorities. It must outlive its waiters.
+// Grants the permits for writes or for deletions, at the rate that its RateController sets, in
+// weighted fair order of their priorities. It must outlive its waiters.
+//
+// A takeover needs a burst of writes, which its share of the rate would spread over many seconds.
+// So kControl also has a reserve, which refills too slowly to matter to the store's limit.
 class RequestLimiter {
  public:
-  // `kind` is a plural noun for messages. See RateController for `idle_timeout` and `floor`. All
-  // nodes converge to the same limit, so a kLog request takes precedence over those of other nodes
-  // only if `log_cost_factor` makes it cheaper.
+  // `kind` is a plural noun for messages. See RateController for `idle_timeout` and `floor`.
   RequestLimiter(Runtime& runtime, std::string_view kind, Duration idle_timeout,
-                 double floor = RateController::kMinLimit, double log_cost_factor = 1)
-      : runtime_(runtime),
-        kind_(kind),
-        log_cost_factor_(log_cost_factor),
-        controller_(idle_timeout, floor) {}
+                 double floor = RateController::kMinLimit)
+      : runtime_(runtime), kind_(kind), controller_(idle_timeout, floor) {}
 
   // Does not suspend while the rate is unlimited. Fails with kOverloaded at `deadline`, or for
   // kData after half of its time. Within a priority, retries go first, by their `first_try_time`.
   Task<Result<Permit>> Acquire(Priority priority, TimePoint deadline, double cost = 1,
                                std::optional<TimePoint> first_try_time = std::nullopt);
 
-  // Returns a permit at once, for a request that belongs to one that has just got its own. The next
-  // permits repay it.
-  Permit Borrow(Priority priority);
-
-  // Returns a permit only if that delays no other request.
-  std::optional<Permit> TryAcquireSpare(double cost = 1);
+  // Returns a permit at once. Under a limit, the next permits repay it.
+  Permit GrantPermit(double cost);
 
   // Returns a part of a permit's cost.
   void Refund(double cost);
@@ -80,17 +71,17 @@ class RequestLimiter {
 
   // Returns the earliest time at which the balance is not negative.
   TimePoint UpdateBalance();
-  Permit GrantPermit(double cost);
+  bool TrySpendReserve();
   Request* FindNextRequest();
   void NotifyNextRequest();
 
   Runtime& runtime_;
   const std::string_view kind_;
-  const double log_cost_factor_;
   RateController controller_;
   int ambiguous_reply_count_ = 0;
   double balance_ = 0;  // A token bucket that the last permit may overdraw.
   TimePoint balance_time_;
+  TimePoint reserve_refill_time_ = TimePoint::min();  // At which it is full again.
   double virtual_time_ = 0;
   std::array<Queue, 4> queues_;  // By Priority.
 };

@@ -26,6 +26,15 @@ void RecordAuthorization(PoolAccess& pool, bool is_write, const Status& reply) {
   }
 }
 
+void EndSlot(PoolAccess& pool, WindowSlot& slot, const Status& reply, size_t size_bytes,
+             TimePoint deadline) {
+  if (IsAnswer(reply.code())) {
+    slot.RecordAnswer(IsLargeTransfer(size_bytes));
+  } else if (pool.runtime.GetTime() < deadline) {  // A timeout is a cancellation.
+    slot.RecordError();
+  }
+}
+
 }  // namespace
 
 Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
@@ -34,21 +43,13 @@ Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
   if (std::optional<Permit> permit = std::exchange(context.permit, std::nullopt)) {
     co_return *std::move(permit);
   }
-  const Priority priority = context.priority.value_or(pool.GetDefaultPriority(traffic_class));
-  co_return co_await limiter.Acquire(priority, context.deadline, pool.request_cost, first_try_time);
+  co_return co_await limiter.Acquire(GetPriority(pool, context, traffic_class), context.deadline,
+                                     pool.request_cost, first_try_time);
 }
 
 bool CanHedgeHelp(PoolAccess& pool) {
   const TimePoint now = pool.runtime.GetTime();
   return !pool.cpu_load->IsScarce(now) && !pool.controller->link().HasStandingQueue(now);
-}
-
-std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& limiter,
-                                            size_t size_bytes, RedundancyBudget::Purpose purpose) {
-  return !limiter.IsLimited() &&
-                 pool.controller->budget().TrySpend(pool.runtime.GetTime(), purpose, size_bytes)
-             ? limiter.TryAcquireSpare(pool.request_cost)
-             : std::nullopt;
 }
 
 bool MayBeThrottling(const Status& reply) {
@@ -67,6 +68,14 @@ void RecordReply(RequestLimiter& limiter, double cost, const Status& reply) {
   }
 }
 
+void RecordReadReply(PoolAccess& pool, WindowSlot& slot, const Status& reply, size_t size_bytes,
+                     TimePoint deadline) {
+  if (IsAnswer(reply.code()) || reply.code() == StatusCode::kOverloaded || MayBeThrottling(reply)) {
+    pool.controller->read_windows().RecordAdmission(slot.gate(), !IsAnswer(reply.code()));
+  }
+  EndSlot(pool, slot, reply, size_bytes, deadline);
+}
+
 Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit permit,
                                TimePoint deadline) {
   const TimePoint start_time = pool.runtime.GetTime();
@@ -83,7 +92,8 @@ Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit perm
   if (reply.ok()) {
     download.RecordCompletion();
   }
-  RecordReply(permit.limiter(), permit.cost(), reply.status());
+  RecordReadReply(pool, permit.slot(), reply.status(), reply.ok() ? reply->body.size() : 0,
+                  deadline);
   RecordAuthorization(pool, /*is_write=*/false, reply.status());
   if (IsAnswer(reply.code())) {
     pool.controller->link().RecordRead(pool.runtime.GetTime(), pool.runtime.GetTime() - start_time,
@@ -96,7 +106,7 @@ Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit perm
 }
 
 Task<Result<VersionToken>> SendPut(PoolAccess& pool, PutRequest request, Permit permit,
-                                   bool is_key_idle, TimePoint deadline) {
+                                   WindowGate& gate, bool is_key_idle, TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(pool.guard->CheckWritable(request.key));
   RequestLimiter& limiter = permit.limiter();
   const size_t size = request.body.size();
@@ -106,7 +116,9 @@ Task<Result<VersionToken>> SendPut(PoolAccess& pool, PutRequest request, Permit 
     request.upload_progress->AddTransmission(request.progress);
   }
   const TimePoint start_time = pool.runtime.GetTime();
+  WindowSlot slot = gate.TakeSlot(IsLargeTransfer(size));
   Result<VersionToken> reply = co_await pool.store.Put(std::move(request), deadline);
+  EndSlot(pool, slot, reply.status(), size, deadline);
   RecordAuthorization(pool, /*is_write=*/true, reply.status());
   if (is_key_idle) {
     RecordReply(limiter, cost, reply.status());

@@ -14,6 +14,14 @@ namespace deed {
 // The transport ends a request that has moved no byte for this long, whatever its size.
 inline constexpr Duration kInactivityTimeout = 10s;
 
+// The latency of such a body depends on the link more than on the store.
+inline bool IsLargeTransfer(size_t size_bytes) { return size_bytes > size_t{256} << 10; }
+
+inline Priority GetPriority(const PoolAccess& pool, const RequestContext& context,
+                            TrafficClass traffic_class) {
+  return context.priority.value_or(pool.GetDefaultPriority(traffic_class));
+}
+
 // Returns the permit of `context` if it has one, and otherwise waits for one. A retry states
 // `first_try_time`.
 Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
@@ -25,12 +33,6 @@ Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
 // has lost a packet is far slower than the queue.
 bool CanHedgeHelp(PoolAccess& pool);
 
-// Returns a permit for a second copy of a request, if the budget allows it and the rate is
-// unlimited.
-std::optional<Permit> TryAcquireHedgePermit(
-    PoolAccess& pool, RequestLimiter& limiter, size_t size_bytes,
-    RedundancyBudget::Purpose purpose = RedundancyBudget::Purpose::kHedge);
-
 // Some stores and proxies throttle with a 503 of any code. Unlike kOverloaded, such a reply may
 // also mean an outage, or follow a write that was applied, so it needs a read-back.
 bool MayBeThrottling(const Status& reply);
@@ -38,6 +40,10 @@ bool MayBeThrottling(const Status& reply);
 // Reports the reply to a request that the store would have throttled only for its total load.
 // A timeout, or a server error other than 503, says nothing about the rate.
 void RecordReply(RequestLimiter& limiter, double cost, const Status& reply);
+
+// Reports the reply to the read of `slot`, which had `deadline`.
+void RecordReadReply(PoolAccess& pool, WindowSlot& slot, const Status& reply, size_t size_bytes,
+                     TimePoint deadline);
 
 // Returns the class with which a request goes to the store.
 inline TrafficClass SelectTrafficClass(TrafficClass traffic_class, const RequestContext& context) {
@@ -48,10 +54,11 @@ inline TrafficClass SelectTrafficClass(TrafficClass traffic_class, const Request
 Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit permit,
                                TimePoint deadline);
 
-// Sends one PUT. `is_key_idle` tells that no recent write of the key can have been accepted.
-// Otherwise SlowDown may come from a limit on that key, and does not lower the node's rate.
+// Sends one PUT, which counts in the window of `gate`. `is_key_idle` tells that no recent write of
+// the key can have been accepted. Otherwise SlowDown may come from a limit on that key, and does
+// not lower the node's rate.
 Task<Result<VersionToken>> SendPut(PoolAccess& pool, PutRequest request, Permit permit,
-                                   bool is_key_idle, TimePoint deadline);
+                                   WindowGate& gate, bool is_key_idle, TimePoint deadline);
 
 // The delays between the tries of one request. It reports an error that they do not cure.
 class RetrySchedule {
@@ -93,28 +100,29 @@ class HedgeSchedule {
   }
 
   // Returns true if the newest copy is so old that another one is no longer optional.
-  bool IsOverdue(Duration age) const { return age >= 4 * initial_delay_; }
+  bool IsOverdue(Duration age) const { return age >= (4 << loss_count_) * initial_delay_; }
+  // For a copy that replaces an overtaken one. No window limits those, so they back off.
+  void RecordLoss() { loss_count_ = std::min(loss_count_ + 1, kMaxLossCount); }
 
  private:
+  static constexpr int kMaxLossCount = 3;
+
   Duration initial_delay_;
   Duration delay_ = initial_delay_;
+  int loss_count_ = 0;
 };
 
 // Calls `send` with a deadline until its result is not transient. `send` makes one small request
-// that is safe to repeat, such as a read of the bucket's configuration.
+// that is safe to repeat, such as a read of the bucket's configuration. A store has far lower
+// limits for those, so their errors affect no other request.
 template <typename Send>
-std::invoke_result_t<Send, TimePoint> SendWithRetries(PoolAccess& pool, RequestContext context,
+std::invoke_result_t<Send, TimePoint> SendWithRetries(PoolAccess& pool, TimePoint deadline,
                                                       Send send) {
-  RequestLimiter& limiter = pool.controller->reads();
   RetrySchedule retries(pool);
   Duration timeout = 2s;  // A lost reply must not cost the whole request timeout.
   while (true) {
-    DEED_CO_ASSIGN_OR_RETURN(const Permit permit,
-                             co_await AcquirePermit(pool, limiter, context, TrafficClass::kControl,
-                                                    retries.GetFirstTryTime()));
-    auto reply = co_await send(std::min(context.deadline, pool.runtime.GetTime() + timeout));
-    RecordReply(limiter, permit.cost(), reply.status());
-    if (!co_await retries.WaitAfter(reply.status(), context.deadline)) {
+    auto reply = co_await send(std::min(deadline, pool.runtime.GetTime() + timeout));
+    if (!co_await retries.WaitAfter(reply.status(), deadline)) {
       co_return reply;
     }
     timeout = std::min(2 * timeout, kInactivityTimeout);

@@ -38,8 +38,6 @@ class Resolution {
     if (traffic_class_ == TrafficClass::kControl) {
       controller_.RecordControlDelay(runtime_.GetTime() - start_time_);
     }
-    // Twice, so that the copies in flight double with each round trip after an outage.
-    controller_.budget().Refund(2 * overdue_count_, size_bytes_);
     controller_.budget().RecordAnswer(size_bytes_);
     // The wait for an outage to end is not the store's latency. As a sample, it would postpone
     // hedges and flushes by seconds once the store is back.
@@ -96,7 +94,7 @@ class Resolution {
         !transfers_.IsTransferring() && runtime_.GetTime() < context_.deadline &&
         !attempt_.is_repeated() && CanHedgeHelp(pool_)) {
       StartSpareReadBack();
-      if (TransmitSpareCopy(/*has_failed=*/false)) {
+      if (TransmitSpareCopy()) {
         runtime_.Count<"attempt.early_hedges">();
       }
     }
@@ -106,7 +104,7 @@ class Resolution {
     if (unrejected_copy_count_ == 0) {
       // No copy is likely to be stored. A read-back helps only if the limit is that of one key, for
       // which another writer may have won.
-      if (++rejection_count_ > 1 && context_.priority != Priority::kLog && hedges_.size() == 0 &&
+      if (++rejection_count_ > 1 && priority_ != Priority::kLog && hedges_.size() == 0 &&
           (attempt_.revision > 0 || !SelectWriteLimiter().IsLimited())) {
         StartSpareReadBack();
       }
@@ -121,37 +119,74 @@ class Resolution {
       co_return co_await TransmitWithPermit(start_time_);
     }
     const bool is_overdue = IsOverdue(now);
-    const bool needs_copy = is_overdue && (primary_.size() == 0 || !transfers_.MayWaitForLink());
-    if (needs_copy && !co_await WaitForOverdueCopy()) {
-      co_return Status();
+    if (is_overdue && (primary_.size() == 0 || !transfers_.MayWaitForLink())) {
+      co_return co_await ReplaceOverdueCopy();
     }
-    if (hedges_.size() >= HedgeSchedule::kMaxCopiesInFlight) {
-      hedges_.CancelAll();  // After an outage, a new request succeeds before these time out.
-    }
-    if (has_failed || is_overdue) {
+    LimitHedgeCount();
+    if (has_failed) {
       hedges_.Spawn(ReadBack());
-    } else if ((!CanHedgeHelp(pool_) || (attempt_.is_repeated && attempt_.is_repeated())) &&
+    } else if (!is_overdue &&
+               (!CanHedgeHelp(pool_) || (attempt_.is_repeated && attempt_.is_repeated())) &&
                !std::exchange(has_skipped_hedge_, true)) {
       co_return Status();
     } else {
       StartSpareReadBack();
     }
-    if (needs_copy) {
-      // If only the reply was lost, the read-back ends the resolution, and saves the upload.
-      // After an outage it is slow, and uploads that did not wait for it would fill the link.
-      const Duration delay = std::max(
-          hedge_schedule_.initial_delay(),
-          controller_.IsRecovering() ? controller_.tuning().min_late_duration : Duration::zero());
-      co_await read_back_ended_.Wait(std::min(context_.deadline, runtime_.GetTime() + delay));
-      if (outcome_.IsReady()) {
-        co_return last_error_;
+    if (!TransmitSpareCopy()) {
+      // All later records wait for a failed segment, so its retry does not depend on the budget.
+      if (!has_failed || priority_ != Priority::kLog) {
+        co_return Status();
       }
+      co_await write_gate_->WaitUntilCopyCanHelp(last_transmission_time_, context_.deadline);
       DEED_CO_RETURN_IF_ERROR(co_await TransmitWithPermit(start_time_));
-    } else if (!TransmitSpareCopy(has_failed)) {
-      co_return Status();
     }
     runtime_.Count<"attempt.retransmissions">();
     co_return Status();
+  }
+
+  // If only the reply was lost, a read-back ends the resolution, and saves the upload. After an
+  // outage it is slow, and uploads that did not wait for it would fill the link.
+  Task<Status> ReplaceOverdueCopy() {
+    const Future<bool> is_absent;
+    TaskScope read_backs(runtime_);
+    read_backs.Spawn(RepeatReadBack(is_absent));
+    const bool is_overtaken =
+        co_await write_gate_->WaitUntilCopyCanHelp(last_transmission_time_, context_.deadline);
+    co_await is_absent.Wait(
+        std::min(context_.deadline, runtime_.GetTime() + controller_.tuning().min_late_duration));
+    if (outcome_.IsReady() || runtime_.GetTime() >= context_.deadline) {
+      co_return last_error_;
+    }
+    if (transfers_.GetStallTime(hedge_schedule_.initial_delay()) > runtime_.GetTime()) {
+      co_return Status();  // An earlier copy has made progress meanwhile.
+    }
+    if (is_overtaken) {
+      hedge_schedule_.RecordLoss();
+    }
+    absent_copy_count_ += is_absent.IsReady() && is_absent.Get() ? 1 : 0;
+    runtime_.Count<"attempt.retransmissions">();
+    co_return co_await TransmitWithPermit(start_time_);
+  }
+
+  // Sets `is_absent` once the store has answered one of the reads.
+  Task<> RepeatReadBack(Future<bool> is_absent) {
+    for (TimePoint send_time = last_transmission_time_; !is_absent.IsReady();) {
+      co_await read_gate_->WaitUntilCopyCanHelp(send_time, context_.deadline);
+      Result<Permit> permit = co_await read_gate_->Acquire(context_.deadline, start_time_);
+      if (!permit.ok() || runtime_.GetTime() >= context_.deadline) {
+        co_return;
+      }
+      LimitHedgeCount();
+      send_time = runtime_.GetTime();
+      hedges_.Spawn(ReadBack(*std::move(permit), is_absent));
+      co_await is_absent.Wait(send_time + hedge_schedule_.initial_delay());
+    }
+  }
+
+  void LimitHedgeCount() {
+    if (hedges_.size() >= HedgeSchedule::kMaxCopiesInFlight) {
+      hedges_.CancelAll();  // After an outage, a new request succeeds before these time out.
+    }
   }
 
   // If the store answers reads, the copies are more likely in the buffers of a slow proxy than
@@ -164,20 +199,6 @@ class Resolution {
     return hedge_schedule_.IsOverdue((now - last_transmission_time_) / (1 << doubling_count));
   }
 
-  // Returns false at the deadline, or if an earlier copy has made progress during the wait.
-  Task<bool> WaitForOverdueCopy() {
-    if (!co_await controller_.AcquireOverdueCopy(transfers_.GetOverduePurpose(), size_bytes_,
-                                                 context_.deadline)) {
-      co_return false;
-    }
-    if (transfers_.GetStallTime(hedge_schedule_.initial_delay()) > runtime_.GetTime()) {
-      controller_.budget().Refund(1, size_bytes_);
-      co_return false;
-    }
-    ++overdue_count_;
-    co_return true;
-  }
-
   Task<Status> TransmitWithPermit(std::optional<TimePoint> first_try_time) {
     DEED_CO_ASSIGN_OR_RETURN(
         Permit permit, co_await AcquirePermit(pool_, SelectWriteLimiter(), context_, traffic_class_,
@@ -186,24 +207,19 @@ class Resolution {
     co_return Status();
   }
 
-  // All later records wait for a failed segment, so hedges must not use up the budget for its
-  // retry.
-  bool TransmitSpareCopy(bool has_failed) {
-    const RedundancyBudget::Purpose purpose = has_failed && context_.priority == Priority::kLog
-                                                  ? RedundancyBudget::Purpose::kOverdueBulk
-                                                  : RedundancyBudget::Purpose::kHedge;
-    std::optional<Permit> permit =
-        TryAcquireHedgePermit(pool_, SelectWriteLimiter(), size_bytes_, purpose);
-    if (!permit) {
+  bool TransmitSpareCopy() {
+    RequestLimiter& limiter = SelectWriteLimiter();
+    if (limiter.IsLimited() || !write_gate_->TryStartHedge(last_transmission_time_) ||
+        !controller_.budget().TrySpend(size_bytes_)) {
       return false;
     }
-    StartTransmission(*std::move(permit));
+    StartTransmission(limiter.GrantPermit(pool_.request_cost));
     return true;
   }
 
   void StartSpareReadBack() {
-    if (std::optional<Permit> permit = SelectReadLimiter().TryAcquireSpare(pool_.request_cost)) {
-      hedges_.Spawn(ReadBack(std::move(permit)));
+    if (read_gate_->TryStartHedge(last_transmission_time_)) {
+      hedges_.Spawn(ReadBack(read_gate_->Borrow()));
     }
   }
 
@@ -220,7 +236,7 @@ class Resolution {
     request.traffic_class = SelectTrafficClass(traffic_class_, context_);
     request.progress = transfers_.AddCopy();
     Result<VersionToken> reply = co_await SendPut(pool_, std::move(request), std::move(permit),
-                                                  is_key_idle, context_.deadline);
+                                                  *write_gate_, is_key_idle, context_.deadline);
     RecordRequestLatency(start_time);
     if (reply.ok()) {
       runtime_.Count<"attempt.committed_by_reply">();
@@ -245,10 +261,12 @@ class Resolution {
     failed_.NotifyAll();
   }
 
-  Task<> ReadBack(std::optional<Permit> spare_permit = std::nullopt) {
-    RequestContext context(context_.deadline, context_.priority, std::move(spare_permit));
-    Result<Permit> permit =
-        co_await AcquirePermit(pool_, SelectReadLimiter(), context, traffic_class_, start_time_);
+  // Sets `is_absent` if the store answers.
+  Task<> ReadBack(std::optional<Permit> spare_permit = std::nullopt,
+                  std::optional<Future<bool>> is_absent = std::nullopt) {
+    Result<Permit> permit = spare_permit
+                                ? *std::move(spare_permit)
+                                : co_await read_gate_->Acquire(context_.deadline, start_time_);
     if (!permit.ok()) {
       co_return;
     }
@@ -261,12 +279,13 @@ class Resolution {
     const TimePoint start_time = runtime_.GetTime();
     request.progress = std::make_shared<TransferProgress>(start_time, kInactivityTimeout);
     const Result<GetReply> object =
-        co_await SendGet(pool_, std::move(request), *std::move(permit), context.deadline);
+        co_await SendGet(pool_, std::move(request), *std::move(permit), context_.deadline);
     RecordRequestLatency(start_time);
-    read_back_ended_.NotifyAll();
+    if (is_absent && !IsTransient(object.code())) {
+      is_absent->Set(object.code() == StatusCode::kMissingObject);
+    }
     if (object.code() == StatusCode::kMissingObject) {
       runtime_.Count<"attempt.read_back_absent">();  // S2: the write may still be applied.
-      absent_copy_count_ = overdue_count_;
       co_return;
     }
     if (!object.ok()) {
@@ -312,10 +331,7 @@ class Resolution {
   }
 
   RequestLimiter& SelectWriteLimiter() const {
-    return controller_.SelectLimiter(controller_.writes(), attempt_.request.key, traffic_class_);
-  }
-  RequestLimiter& SelectReadLimiter() const {
-    return controller_.SelectLimiter(controller_.reads(), attempt_.request.key, traffic_class_);
+    return controller_.SelectWriteLimiter(attempt_.request.key, traffic_class_);
   }
 
   void Finish(AttemptOutcome outcome) { outcome_.Set(std::move(outcome)); }
@@ -328,6 +344,11 @@ class Resolution {
   const size_t size_bytes_ = attempt_.request.body.size();
   RequestPolicy& policy_ = pool_.GetWritePolicy(traffic_class_);
   StoreController& controller_ = *pool_.controller;
+  const Priority priority_ = GetPriority(pool_, context_, traffic_class_);
+  const std::shared_ptr<WindowGate> write_gate_ =
+      controller_.write_windows().SelectGate(attempt_.request.key, priority_);
+  const std::shared_ptr<WindowGate> read_gate_ =
+      controller_.read_windows().SelectGate(attempt_.request.key, priority_);
   HedgeSchedule hedge_schedule_{policy_.latency.GetHedgeDelay(size_bytes_)};
   RetrySchedule retries_{pool_};
   TransferSet transfers_{pool_, traffic_class_, size_bytes_};
@@ -340,14 +361,12 @@ class Resolution {
   int unrejected_copy_count_ = 0;
   int transmission_count_ = 0;
   int rejection_count_ = 0;
-  int absent_copy_count_ = 0;  // The overdue copies until a read-back last found no object.
-  int overdue_count_ = 0;      // The overdue copies that the budget has paid for.
+  int absent_copy_count_ = 0;  // The overdue copies before which a read-back found no object.
   Status last_error_{StatusCode::kUnavailable, "no reply"};
   CorruptionDetector corruption_;
   bool has_new_failure_ = false;
   bool has_skipped_hedge_ = false;
   Condition failed_;
-  Condition read_back_ended_;
   Future<AttemptOutcome> outcome_;
   TaskScope primary_{runtime_};  // One transmission, which gets its full timeout.
   TaskScope hedges_{runtime_};
@@ -417,7 +436,9 @@ Task<Result<VersionToken>> TransmitAttempt(PoolAccess& pool, const Attempt& atte
   DEED_CO_ASSIGN_OR_RETURN(Permit permit,
                            co_await AcquirePermit(pool, pool.controller->writes(), context,
                                                   attempt.request.traffic_class));
-  co_return co_await SendPut(pool, attempt.request, std::move(permit), /*is_key_idle=*/false,
+  const std::shared_ptr<WindowGate> gate = pool.controller->write_windows().SelectGate(
+      attempt.request.key, GetPriority(pool, context, attempt.request.traffic_class));
+  co_return co_await SendPut(pool, attempt.request, std::move(permit), *gate, /*is_key_idle=*/false,
                              context.deadline);
 }
 

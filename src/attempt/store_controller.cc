@@ -13,7 +13,6 @@ namespace {
 constexpr double kHalfCostBytes = 2 << 20;
 constexpr Duration kRejectionLifetime = 60min;
 
-constexpr Duration kBudgetPollInterval = 100ms;
 // A pool has fewer key ranges, but the source of an import may have any keys.
 constexpr size_t kMaxKeyRangeCount = 512;
 
@@ -37,30 +36,19 @@ std::optional<size_t> StoreController::GetRejectedBodyBytes() const {
                                                      : std::nullopt;
 }
 
-// A key range is the first directory of a key, with the first digit of the hash that follows it.
-RequestLimiter& StoreController::SelectLimiter(RequestLimiter& bucket, std::string_view key,
-                                               TrafficClass traffic_class) {
-  const size_t slash_index = key.find('/');
-  if (traffic_class != TrafficClass::kBulk || slash_index == std::string_view::npos ||
-      bucket.IsLimited()) {
-    return bucket;
+RequestLimiter& StoreController::SelectWriteLimiter(std::string_view key,
+                                                    TrafficClass traffic_class) {
+  const std::string_view range = GetKeyRange(key);
+  if (traffic_class != TrafficClass::kBulk || range.empty() || writes_.IsLimited()) {
+    return writes_;
   }
-  const std::pair range(bucket.kind(), std::string(key.substr(0, slash_index + 2)));
-  if (range_limiters_.size() >= kMaxKeyRangeCount && !range_limiters_.contains(range)) {
-    return bucket;
+  if (const auto entry = range_limiters_.find(range); entry != range_limiters_.end()) {
+    return entry->second;
   }
-  return range_limiters_.try_emplace(range, runtime_, bucket.kind(), 5s, /*floor=*/4).first->second;
-}
-
-Task<bool> StoreController::AcquireOverdueCopy(RedundancyBudget::Purpose purpose, size_t size_bytes,
-                                               TimePoint deadline) {
-  while (runtime_.GetTime() < deadline) {
-    if (budget_.TrySpend(runtime_.GetTime(), purpose, size_bytes)) {
-      co_return true;
-    }
-    co_await Sleep(runtime_, runtime_.AddJitter(kBudgetPollInterval));
-  }
-  co_return false;
+  return range_limiters_.size() >= kMaxKeyRangeCount
+             ? writes_
+             : range_limiters_.try_emplace(std::string(range), runtime_, "writes", 5s, /*floor=*/4)
+                   .first->second;
 }
 
 Task<Status> StoreController::RunWhileProgressing(Task<Status> load, Duration stall_timeout,
@@ -106,8 +94,9 @@ Status StoreController::AddRepeatedError(const Status& error) const {
 }
 
 Status StoreController::ExplainReadError(const Status& error) const {
-  return AddRepeatedError(error.code() == StatusCode::kUnavailable && reads_.IsLimited()
-                              ? AddContext(reads_.MakeOverloadError(), error.message())
+  const WindowGate& reads = read_windows_.GetBucketGate(Priority::kData);
+  return AddRepeatedError(error.code() == StatusCode::kUnavailable && reads.IsThrottled()
+                              ? AddContext(reads.MakeOverloadError(), error.message())
                               : error);
 }
 
@@ -122,7 +111,12 @@ void StoreController::RecordAuthorization(bool is_write, const Status& reply) {
 
 std::vector<StoreLimit> StoreController::DescribeLimits() const {
   std::vector<StoreLimit> limits;
-  for (const RequestLimiter* limiter : {&reads_, &writes_, &deletes_}) {
+  if (AreReadsThrottled()) {
+    const RequestWindow& window = read_windows_.GetBucketGate(Priority::kData).window();
+    limits.push_back(
+        {"reads", window.GetThrottledRate(), window.IsAtMinSize() ? "minimum" : "fair_share"});
+  }
+  for (const RequestLimiter* limiter : {&writes_, &deletes_}) {
     if (const std::optional<double> limit = limiter->GetLimit()) {
       limits.push_back({std::string(limiter->kind()), *limit,
                         limiter->IsAtMinLimit() ? "minimum" : "fair_share"});

@@ -11,6 +11,7 @@
 
 #include "attempt/download_monitor.h"
 #include "attempt/request_limiter.h"
+#include "attempt/window_gate.h"
 #include "base/log_throttle.h"
 #include "deed/node.h"
 #include "deed/status.h"
@@ -21,18 +22,26 @@
 
 namespace deed {
 
-// What one process knows about the capacity and the failures of its store. Every store request
-// takes a permit from one of its limiters.
+// What one process knows about the capacity and the failures of its store. A read takes its permit
+// from a window, and a write or a deletion from a rate limiter. Segments and the copies of
+// writes also wait for a window.
 class StoreController {
  public:
   explicit StoreController(Runtime& runtime) : runtime_(runtime) {}
 
-  RequestLimiter& reads() { return reads_; }
+  WindowSet& read_windows() { return read_windows_; }
+  WindowSet& write_windows() { return write_windows_; }
+  WindowGate& log_reads() { return read_windows_.GetBucketGate(Priority::kLog); }
+  WindowGate& log_writes() { return write_windows_.GetBucketGate(Priority::kLog); }
+  // Returns true while the store limits the reads of the whole bucket. Optional ones should pause.
+  bool AreReadsThrottled() const {
+    return read_windows_.GetBucketGate(Priority::kData).IsThrottled();
+  }
+
   RequestLimiter& writes() { return writes_; }
-  // A store limits each prefix separately. So a bulk request uses the limiter of its key range,
-  // unless the other requests show that the whole bucket is limited.
-  RequestLimiter& SelectLimiter(RequestLimiter& bucket, std::string_view key,
-                                TrafficClass traffic_class);
+  // A store limits each prefix separately. So a bulk write uses the limiter of its key range,
+  // unless the other writes show that the whole bucket is limited.
+  RequestLimiter& SelectWriteLimiter(std::string_view key, TrafficClass traffic_class);
   // A deletion costs 1 per key.
   RequestLimiter& deletes() { return deletes_; }
 
@@ -62,10 +71,6 @@ class StoreController {
   Duration log_delay() const { return log_delay_; }
   void set_log_delay(Duration delay) { log_delay_ = delay; }
 
-  // Waits until the budget has paid for an overdue copy. Returns false at `deadline`.
-  Task<bool> AcquireOverdueCopy(RedundancyBudget::Purpose purpose, size_t size_bytes,
-                                TimePoint deadline);
-
   DownloadMonitor& downloads() { return *downloads_; }
   // For a bucket whose replies use the same link as those of `other`.
   void ShareDownloadMonitor(const StoreController& other) { downloads_ = other.downloads_; }
@@ -94,13 +99,13 @@ class StoreController {
 
  private:
   Runtime& runtime_;
-  // A node needs a few reads a second to open a log or to find a leader.
-  RequestLimiter reads_{runtime_, "reads", 5s, /*floor=*/4, /*log_cost_factor=*/0.125};
-  RequestLimiter writes_{runtime_, "writes", 5s};
+  WindowSet read_windows_{runtime_};
+  WindowSet write_windows_{runtime_};
+  // A chance run of 503s must not space the segments of a log by a whole second.
+  RequestLimiter writes_{runtime_, "writes", 5s, /*floor=*/2};
   // The limit outlasts the pause between two collector rounds.
   RequestLimiter deletes_{runtime_, "deletes", 10min};
-  // By their kind and key range.
-  std::map<std::pair<std::string_view, std::string>, RequestLimiter> range_limiters_;
+  std::map<std::string, RequestLimiter, std::less<>> range_limiters_;
 
   double mean_write_bytes_ = 0;
   size_t rejected_body_bytes_ = 0;

@@ -20,7 +20,7 @@ class TransferSet {
   TransferSet(PoolAccess& pool, TrafficClass traffic_class, size_t size_bytes)
       : pool_(pool),
         is_bulk_(traffic_class == TrafficClass::kBulk),
-        is_large_(size_bytes > kMaxSmallBytes) {}
+        is_large_(IsLargeTransfer(size_bytes)) {}
 
   // Returns the progress of one more copy, which counts while the result exists.
   std::shared_ptr<TransferProgress> AddCopy() {
@@ -59,14 +59,7 @@ class TransferSet {
     return is_bulk_ && is_large_ && pool_.controller->IsLargeTransferActive();
   }
 
-  RedundancyBudget::Purpose GetOverduePurpose() const {
-    return is_bulk_ ? RedundancyBudget::Purpose::kOverdueBulk
-                    : RedundancyBudget::Purpose::kOverdueControl;
-  }
-
  private:
-  static constexpr size_t kMaxSmallBytes = size_t{256} << 10;
-
   PoolAccess& pool_;
   const bool is_bulk_;
   const bool is_large_;

@@ -8,7 +8,7 @@
 namespace deed {
 
 // The constants of a node's flow control. See NodeTuning and journal/flow-control.md. Only the
-// gains of RateController and the percentiles of LatencyTracker are in their own files.
+// constants of RequestWindow, RateController and LatencyTracker are in their own files.
 struct FlowTuning {
   // --- Queues and credits; see journal/admission.md.
 
@@ -86,14 +86,7 @@ struct FlowTuning {
   double redundant_fraction = 0.125;
   size_t max_balance_bytes = size_t{2} << 20;
   size_t max_free_copy_bytes = size_t{4} << 10;  // Such a copy costs only its request.
-  // The requests that hedges may take at once, and the further ones for overdue requests.
-  double max_hedge_burst = 24;
-  double extra_bulk_burst = 8;
-  double extra_control_burst = 40;
-  // In requests. It lets the largest write be sent again within seconds.
-  size_t max_overdue_copy_cost = 8;
-  // These copies find the end of an outage.
-  double overdue_copies_per_second = 4;
+  double max_hedge_burst = 24;                   // The requests that hedges may take at once.
 
   // --- Packs; see journal/payload-path.md.
 

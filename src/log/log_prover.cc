@@ -115,7 +115,7 @@ TimePoint LogProver::GetNextRoundTime() const {
   if (IsSegmentRoundNeeded()) {
     time = std::min(time, GetMinSegmentRoundTime());
   }
-  if ((slots_.HasNewRead() || HasDueRead()) && !pool_.controller->reads().IsLimited()) {
+  if ((slots_.HasNewRead() || HasDueRead()) && !pool_.controller->AreReadsThrottled()) {
     time = std::min(time, GetReadRoundTime());
   }
   return time;
@@ -135,13 +135,13 @@ Task<> LogProver::RunPoller() {
     if (writer_.zonal() == nullptr || confirmations_.HasNewConclusion() ||
         pool_.runtime.GetTime() >= GetPollTime()) {
       // The segments and reads that arrive meanwhile share this round.
-      permit = *co_await pool_.controller->reads().Acquire(Priority::kLog, kNoDeadline);
+      permit = *co_await pool_.controller->log_reads().Acquire(kNoDeadline);
       last_head_read_time_ = pool_.runtime.GetTime();
       stall_start_time_ = stall_start_time_.value_or(last_head_read_time_);
     }
     last_read_time_ = pool_.runtime.GetTime();
     const bool serves_reads =
-        !pool_.controller->reads().IsLimited() || last_read_time_ >= next_proof_time;
+        !pool_.controller->AreReadsThrottled() || last_read_time_ >= next_proof_time;
     const bool starts_proof = serves_reads && slots_.HasNewRead();
     if (starts_proof) {
       next_proof_time = last_read_time_ + kLimitedProofInterval;
@@ -210,7 +210,7 @@ Task<> LogProver::CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, b
   pool_.runtime.Count<"log.slot_checks">();
   const ObjectId slot = ObjectId::ForSegment(writer_.log(), sequence);
   const Result<GetReply> reply =
-      co_await head_.ReadTrailer(slot.ToKey(), pool_.controller->reads().Borrow(Priority::kLog));
+      co_await head_.ReadTrailer(slot.ToKey(), pool_.controller->log_reads().Borrow());
   if (reply.ok()) {
     writer_.ObserveSlot(sequence, *reply);
   } else if (reply.code() == StatusCode::kMissingObject) {
@@ -249,7 +249,7 @@ Task<> LogProver::CheckZonalSlots(const SlotTracker::Round& round, bool& has_fai
 }
 
 Task<> LogProver::CheckFence(const SlotTracker::Round& round) {
-  if (co_await head_.IsFenceAbsent(pool_.controller->reads().Borrow(Priority::kLog))) {
+  if (co_await head_.IsFenceAbsent(pool_.controller->log_reads().Borrow())) {
     confirmations_.RecordAbsentFence(round.number, round.send_time);
     writer_.Advance();
   }

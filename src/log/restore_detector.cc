@@ -25,7 +25,7 @@ RestoreDetector::RestoreDetector(PoolAccess& pool, LogWriter& writer, OwnHead& h
 
 void RestoreDetector::StartMembershipCheck() {
   const Duration age = pool_.runtime.GetTime() - last_membership_time_;
-  const Duration interval = pool_.controller->reads().IsLimited() ? kLimitedMembershipCheckInterval
+  const Duration interval = pool_.controller->AreReadsThrottled() ? kLimitedMembershipCheckInterval
                                                                   : kMembershipCheckInterval;
   if (!member_shard_key_.empty() && age >= interval && membership_check_.size() == 0) {
     is_membership_outdated_ = age > interval + kMaxMembershipCheckDelay;
@@ -62,7 +62,7 @@ Task<Status> RestoreDetector::SampleSegments() {
   last_sample_time_ = pool_.runtime.GetTime();
   last_sampled_sequence_ = std::max<uint64_t>(end_position, 1) - 1;
   const uint64_t sample_count =
-      std::min(count, pool_.controller->reads().IsLimited() ? 1 : kMaxSampledSegmentCount);
+      std::min(count, pool_.controller->AreReadsThrottled() ? 1 : kMaxSampledSegmentCount);
   TaskScope checks(pool_.runtime);
   for (uint64_t index = 0; index < sample_count; ++index) {
     checks.Spawn(CheckExists(

@@ -242,6 +242,7 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
     reply.set_is_stalled(false);
   }
   peer->is_stalled = reply.is_stalled();
+  peer->are_writes_limited = reply.are_writes_limited();
   peer->store_error = reply.store_error();
   co_return reply;
 }

@@ -73,6 +73,8 @@ class PeerClient {
   // Returns true if the peer is reachable and reported that it cannot reach the store. The report
   // does not count while this node recovers from a delay of the store itself.
   bool IsStalled(const std::string& address);
+  // Returns true if the last reply of the node stated that the store throttles its writes.
+  bool AreWritesLimited(const std::string& address) { return GetPeer(address)->are_writes_limited; }
   // Returns the repeated store error that the last reply of the node named, or nothing.
   std::string GetStoreError(const std::string& address);
 
@@ -102,6 +104,7 @@ class PeerClient {
     TimePoint failed_until = TimePoint::min();
     LogId log;
     bool is_stalled = false;
+    bool are_writes_limited = false;
     std::string store_error;
     bool is_refusing = false;
     std::string zone;

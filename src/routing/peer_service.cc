@@ -76,6 +76,7 @@ void PeerService::AppendLoadFields(const std::optional<CreditClaim>& claim, Time
   const RequestLimiter& writes = store_controller_.writes();
   reply.set_is_stalled(session && (!writes.IsLimited() || writes.IsAtMinLimit()) &&
                        session->GetInactiveDuration() > tuning_.stall_threshold);
+  reply.set_are_writes_limited(writes.IsLimited());
   if (session) {  // S97
     reply.mutable_own_position()->set_log_id(session->log().value);
     reply.mutable_own_position()->set_position(session->writer().effective_position());

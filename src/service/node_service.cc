@@ -233,7 +233,7 @@ Task<Result<ChangePage>> NodeService::ReadChanges(ChangeRequest request,
 
 Task<Result<Part>> NodeService::GuessPart(PartRequest request) {
   // A read-only node reads the store for a guess too.
-  if (mode_ == NodeMode::kReadOnly || pool_.controller->reads().IsLimited() ||
+  if (mode_ == NodeMode::kReadOnly || pool_.controller->AreReadsThrottled() ||
       pool_.cpu_load->IsScarce(runtime().GetTime())) {
     co_return Status(StatusCode::kOverloaded, "the node starts no speculative read");
   }
@@ -470,7 +470,7 @@ Task<Result<std::vector<std::string>>> NodeService::ReadReserved(PartVersion par
                                                                  std::vector<FileRange> ranges,
                                                                  TimePoint deadline) {
   // The limiter of a throttled store needs the deadline, to refuse what it cannot send in time.
-  if (pool_.controller->reads().IsLimited()) {
+  if (pool_.controller->AreReadsThrottled()) {
     co_return co_await ReadFileRanges(reader_, CreateResolver(), std::move(part), std::move(ranges),
                                       deadline);
   }

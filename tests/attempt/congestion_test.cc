@@ -6,6 +6,7 @@
 #include "attempt/deleter.h"
 #include "attempt/reader.h"
 #include "attempt/register.h"
+#include "attempt/requests.h"
 #include "attempt/store_controller.h"
 #include "flow/redundancy_budget.h"
 #include "runtime/combinators.h"
@@ -116,7 +117,62 @@ TEST_F(CongestionTest, PrioritiesShareALimitByWeight) {
   scheduler_.RunFor(10s);
   ASSERT_EQ(limiter.GetLimit(), 16);
   EXPECT_THAT(permit_counts, testing::Pointwise(testing::DoubleNear(3), {140, 0, 15, 5}));
-  EXPECT_FALSE(limiter.TryAcquireSpare());
+}
+
+TEST_F(CongestionTest, TakeoverHasAReserveOfWritesThatDoesNotDelayTheLog) {
+  RequestLimiter& limiter = controller_.writes();
+  StartLimit(limiter);
+  const TimePoint start_time = scheduler_.GetTime();
+  int permit_count = 0;
+  while (first_.runtime.Run(limiter.Acquire(Priority::kControl, start_time)).ok()) {
+    ++permit_count;
+  }
+  EXPECT_THAT(permit_count, testing::AllOf(testing::Ge(256), testing::Le(258)));
+  EXPECT_TRUE(first_.runtime.Run(limiter.Acquire(Priority::kLog, GetDeadline(150ms))).ok());
+}
+
+TEST_F(CongestionTest, ThrottledConfigurationRequestSlowsNoOther) {
+  int try_count = 0;
+  const auto send = [&](TimePoint) -> Task<Result<bool>> {
+    ++try_count;
+    co_return Status(StatusCode::kOverloaded, "SlowDown");
+  };
+  EXPECT_FALSE(first_.runtime.Run(SendWithRetries(pool_, GetDeadline(), send)).ok());
+  EXPECT_GT(try_count, 50);
+  EXPECT_FALSE(controller_.AreReadsThrottled());
+  EXPECT_TRUE(controller_.DescribeLimits().empty());
+}
+
+TEST_F(CongestionTest, StalledKeyRangeDelaysNoOtherAndGetsFewRequests) {
+  for (const char* key : {"logs/aa/0", "logs/ab/0"}) {
+    ASSERT_TRUE(server_.objects().Overwrite(key, Cord("bytes")).ok());
+  }
+  server_.SetFaults({{.key_prefix = "logs/aa/", .methods = {StoreMethod::kGet}, .drop_reply = 1}});
+  TaskScope scope(first_.runtime);
+  std::vector<Future<Result<GetReply>>> replies;
+  for (int index = 0; index < 1000; ++index) {
+    SpawnFuture(scope, ReadObject("logs/aa/0", 2s));
+    replies.push_back(SpawnFuture(scope, ReadObject("logs/ab/0", 50ms)));
+    scheduler_.RunFor(10ms);
+  }
+  first_.runtime.Run(scope.Join());
+  EXPECT_TRUE(std::ranges::all_of(replies, [](const auto& reply) { return reply.Get().ok(); }));
+  EXPECT_LE(GetRequestCount(StoreMethod::kGet), 1000 + 100);
+}
+
+TEST_F(CongestionTest, LostSegmentsAreSentAgainAtTheFirstAnswer) {
+  constexpr size_t kSegmentCount = 50;
+  server_.SetFaults({{.methods = {StoreMethod::kPut, StoreMethod::kGet}, .drop_reply = 1}});
+  TaskScope scope(first_.runtime);
+  for (size_t index = 0; index < kSegmentCount; ++index) {
+    SpawnFuture(scope, ResolveAttemptToEnd(pool_, CreateAttempt(std::to_string(index), 600'000),
+                                           Priority::kLog));
+  }
+  scheduler_.RunFor(2s);
+  server_.DropObjects();
+  server_.SetFaults({});
+  EXPECT_TRUE(scheduler_.RunUntil([&] { return scope.size() == 0; }, 600ms));
+  EXPECT_EQ(server_.objects().ListKeys().size(), kSegmentCount);
 }
 
 TEST_F(CongestionTest, ExcessReadsAreOverloadedAndTheOthersSucceed) {
@@ -158,9 +214,8 @@ TEST_F(CongestionTest, ThrottledKeyRangeDelaysNoOther) {
     replies.push_back(SpawnFuture(scope, ReadObject("blobs/b", 500ms)));
     scheduler_.RunFor(10ms);
   }
-  EXPECT_TRUE(
-      controller_.SelectLimiter(controller_.reads(), "blobs/a", TrafficClass::kBulk).IsLimited());
-  EXPECT_FALSE(controller_.reads().IsLimited());
+  EXPECT_TRUE(controller_.read_windows().SelectGate("blobs/a", Priority::kData)->IsThrottled());
+  EXPECT_FALSE(controller_.AreReadsThrottled());
   first_.runtime.Run(scope.Join());
   EXPECT_TRUE(std::ranges::all_of(replies, [](const auto& reply) { return reply.Get().ok(); }));
 }
@@ -215,28 +270,25 @@ TEST(RedundancyBudgetTest, SmallRequestsDoNotPayForLargeCopies) {
     const size_t size_bytes = index % 16 == 0 ? kLargeBytes : 100;
     budget.RecordAnswer(size_bytes);
     first_bytes += size_bytes;
-    copied_bytes += size_bytes == kLargeBytes &&
-                            budget.TrySpend({}, RedundancyBudget::Purpose::kHedge, size_bytes)
-                        ? size_bytes
-                        : 0;
+    copied_bytes += size_bytes == kLargeBytes && budget.TrySpend(size_bytes) ? size_bytes : 0;
   }
   EXPECT_GE(copied_bytes, first_bytes / 8);
   EXPECT_LE(copied_bytes, (first_bytes / 8) + (9 * kLargeBytes));
 }
 
-TEST(RedundancyBudgetTest, EachPurposeLeavesRequestsForTheLaterOnes) {
-  using enum RedundancyBudget::Purpose;
+TEST(RedundancyBudgetTest, OnlyAnswersPayForHedgesBeyondTheBurst) {
   const FlowTuning tuning;
   RedundancyBudget budget(tuning);
-  std::vector<int> counts;
-  for (const RedundancyBudget::Purpose purpose : {kHedge, kOverdueBulk, kOverdueControl}) {
-    for (counts.push_back(0); budget.TrySpend({}, purpose, 0);) {
-      ++counts.back();
-    }
+  int hedge_count = 0;
+  while (budget.TrySpend(0)) {
+    ++hedge_count;
   }
-  EXPECT_THAT(counts, testing::ElementsAre(24, 8, 32));
-  EXPECT_FALSE(budget.TrySpend(TimePoint(1min), kHedge, 0));
-  EXPECT_TRUE(budget.TrySpend(TimePoint(1min), kOverdueBulk, 0));
+  EXPECT_EQ(hedge_count, 24);
+  for (int index = 0; index < 8; ++index) {
+    EXPECT_FALSE(budget.TrySpend(0));
+    budget.RecordAnswer(0);
+  }
+  EXPECT_TRUE(budget.TrySpend(0));
 }
 
 TEST_F(CongestionTest, TransfersOnASlowLinkAreSentOnce) {

@@ -57,7 +57,7 @@ void PackWriter::StartNextWaiter() {
 bool PackWriter::CanAcceptPayload(size_t size_bytes) const {
   return unproven_bytes_ + size_bytes <= kMaxUnprovenBytes &&
          pool_.controller->link().GetBaseLatency() < tuning_.pack_timeout &&
-         !pool_.controller->writes().IsLimited() && !pool_.controller->reads().IsLimited() &&
+         !pool_.controller->writes().IsLimited() && !pool_.controller->AreReadsThrottled() &&
          !IsSuspended();
 }
 

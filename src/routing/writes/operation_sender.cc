@@ -199,7 +199,9 @@ std::optional<PackQueue> OperationSender::PlanPayload(Submission& submission,
   if (packs_.HasPayload(*submission.payload_key)) {
     return PackQueue::kForeground;  // An earlier try has queued it already.
   }
-  if (queue && !packs_.CanAcceptPayload(payload.size())) {
+  // A node without a log learns only from its leaders that a pack would take a write from them.
+  if (queue && (!packs_.CanAcceptPayload(payload.size()) ||
+                (route && peers_.AreWritesLimited(route->address)))) {
     runtime_.Count<"node.payloads_kept_inline">();
     return std::nullopt;
   }
