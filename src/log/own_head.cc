@@ -6,6 +6,13 @@
 #include "format/keys.h"
 
 namespace deed {
+namespace {
+
+// The window bounds these reads, and replaces lost ones. A shorter timeout would only discard the
+// replies of a store with a long queue, so that nothing commits.
+constexpr Duration kQueuedReadTimeout = 8s;
+
+}  // namespace
 
 OwnHead::OwnHead(PoolAccess& pool, LogWriter& writer, Revision<pb::Head> head,
                  ReleaseHandler on_release_request)
@@ -17,7 +24,7 @@ OwnHead::OwnHead(PoolAccess& pool, LogWriter& writer, Revision<pb::Head> head,
 Task<Result<std::optional<uint64_t>>> OwnHead::Read(std::optional<Permit> permit) {
   Result<Revision<pb::Head>> head = co_await ReadRegister<pb::Head>(
       pool_, GetHeadKey(writer_.log()),
-      {pool_.runtime.GetTime() + kReadTimeout, Priority::kLog, std::move(permit)});
+      {pool_.runtime.GetTime() + kQueuedReadTimeout, Priority::kLog, std::move(permit)});
   if (head.code() == StatusCode::kCorrupt || !pool_.guard->status().ok()) {
     EndLog();
     co_return pool_.guard->Stop(head.status().message());
@@ -40,7 +47,7 @@ Task<bool> OwnHead::IsFenceAbsent(std::optional<Permit> permit) {
 Task<Result<GetReply>> OwnHead::ReadTrailer(std::string key, std::optional<Permit> permit) {
   GetRequest request{.key = std::move(key), .range = ByteRange{.length = kTrailerBytes}};
   return ReadVerified(pool_, std::move(request), [](const GetReply&) { return Status(); },
-                      {pool_.runtime.GetTime() + kReadTimeout, Priority::kLog, std::move(permit)});
+                      {pool_.runtime.GetTime() + kQueuedReadTimeout, Priority::kLog, std::move(permit)});
 }
 
 void OwnHead::Propose(uint64_t checkpoint_number, uint64_t floor, Epoch min_epoch) {
