@@ -46,8 +46,9 @@ Task<bool> OwnHead::IsFenceAbsent(std::optional<Permit> permit) {
 
 Task<Result<GetReply>> OwnHead::ReadTrailer(std::string key, std::optional<Permit> permit) {
   GetRequest request{.key = std::move(key), .range = ByteRange{.length = kTrailerBytes}};
-  return ReadVerified(pool_, std::move(request), [](const GetReply&) { return Status(); },
-                      {pool_.runtime.GetTime() + kQueuedReadTimeout, Priority::kLog, std::move(permit)});
+  return ReadVerified(
+      pool_, std::move(request), [](const GetReply&) { return Status(); },
+      {pool_.runtime.GetTime() + kQueuedReadTimeout, Priority::kLog, std::move(permit)});
 }
 
 void OwnHead::Propose(uint64_t checkpoint_number, uint64_t floor, Epoch min_epoch) {
