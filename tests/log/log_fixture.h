@@ -72,6 +72,7 @@ class LogTest : public StoreFixture {
     input.snapshots[{"table", 1}] = {.last_index = 1};
     BuiltCheckpoint built = CheckpointBuilder(std::move(input), {}).BuildNext();
     checkpoint_ = built.metadata;
+    ASSERT_TRUE(first_.runtime.Run(writer_->WaitUntilProven(checkpoint_.position())).ok());
     const Cord object =
         EncodeObject({ObjectKind::kCheckpoint, checkpoint_.SerializeAsString(), built.payload}, {});
     ASSERT_TRUE(server_.objects().Overwrite(GetCheckpointKey(), object).ok());
