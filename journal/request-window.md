@@ -57,6 +57,11 @@ window with a higher tolerance, not a floor.
 Two things had depended on the old limit's persistence. Nodes without a log took it as the sign to store no packs, and otherwise took a third of the bucket's writes; their leaders now tell them. And the collector's reads were nearly free, so its window has a higher floor.
 The write limit's floor rose from 1 to 2 a second, since five 503s in a row spaced a log's segments by a second.
 
+## A slow store path
+
+`PlacementTest.NodeWithASlowStorePathIsDegradedUntilThePathRecovers` began to miss its 3 s. The window was not the cause: 1 of 61 seeds missed them with it, and 3 with its reaction to late replies turned off. One witness needed 200 ms for its write, so the
+health check waited 1.5 s and was inconclusive. A second sample now starts after 750 ms beside the first.
+
 ## What remains
 
 - `RateController` still paces writes and deletions, with its background fraction. The branches for throttled reads in `src/log` remain, and so do `IsRecovering`, for stall reports and packs, and the store-queue signal of `LinkMonitor`,

@@ -138,12 +138,30 @@ Task<> HealthMonitor::CheckSuspicion() {
 }
 
 Task<bool> HealthMonitor::IsStorePathSlow() {
-  if (!is_store_path_slow_) {
-    co_return GetStoreDelay() > tuning_.slow_store_delay && !bandwidth_.IsLoadSurging() &&
-        co_await IsStorePathAnOutlier();
-  }
   // One slow request of a witness hides a slow path, so a recovery needs two samples.
-  co_return co_await IsStorePathAnOutlier() || co_await IsStorePathAnOutlier();
+  if (is_store_path_slow_) {
+    co_return co_await IsStorePathAnOutlier() || co_await IsStorePathAnOutlier();
+  }
+  if (GetStoreDelay() <= tuning_.slow_store_delay || bandwidth_.IsLoadSurging()) {
+    co_return false;
+  }
+  // Such a request also prolongs its sample severalfold, so the next sample does not wait for it.
+  const Future<bool> is_slow;
+  int sample_count = 1;
+  const auto take_sample = [&]() -> Task<> {
+    if (const bool is_outlier = co_await IsStorePathAnOutlier();
+        is_outlier || --sample_count == 0) {
+      is_slow.Set(is_outlier);
+    }
+  };
+  TaskScope samples(runtime_);
+  samples.Spawn(take_sample());
+  if (!co_await is_slow.Wait(runtime_.GetTime() + tuning_.slow_store_delay * 3 / 2) &&
+      GetStoreDelay() > tuning_.slow_store_delay) {
+    ++sample_count;
+    samples.Spawn(take_sample());
+  }
+  co_return co_await is_slow.Take();
 }
 
 Task<> HealthMonitor::CheckNetwork() {
