@@ -53,7 +53,7 @@ A successor now counts from the `Last-Modified` of the shard's last segment, whi
 |---|---|
 | Splits, joins | Their commit time is above that of all their shards, and each shard records it. Pending TTLs are resident, so they move with their flag. `--at` still reaches no earlier generation. |
 | Renames, exchanges | Both namespaces get the greater commit time. A moved part keeps its own `commit_time_ms`, since runs pass by reference. The feed and the gateway show the time of the transfer, which never decreases. |
-| Drops, undos | The view of a drop has the bounds of S261, and stays exact in a split table. |
+| Drops, undos | The view of a drop has the bounds of S261, and stays exact in a split table. Without that view, its undo is `expired` there. The first version fell back to a cut, and seeds 238 and 1016 showed an undo that succeeded without the newest parts. |
 | Views, erasures | None. A cut retains nothing, and expires like the revision of a listing. |
 | Backups | A copy in an internal namespace is never pending, since it never expires. |
 | Repairs | A repair ends the lineage, so all earlier cuts are `expired`. It keeps the greatest commit time that it can still read. |

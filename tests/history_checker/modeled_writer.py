@@ -47,6 +47,7 @@ class ModeledWriter:
             random.choice([None, index % recorder.options.nodes, 0]),
         )
         self.checkpoints, self.views, self.timeline = [], [], []
+        self.first_transition_time = None
 
     def generate_name(self):
         return f"{self.prefix}{random.choice('abc')}/{next(self.recorder.serial)}"
@@ -168,6 +169,7 @@ class ModeledWriter:
         ]
         self.recorder.parts.update({key: new_state[key[:2]] for key in record["added"]})
         self.state = new_state
+        self.first_transition_time = self.first_transition_time or record["start"]
         self.timeline = self.timeline[-300:] + [(record["start"], record["end"], new_state)]
 
     async def commit_checked(self, mutations):

@@ -295,7 +295,9 @@ class RestoreChecks(ReadChecks):
         """The revision of `reply` must have one of the states of `timeline`."""
         recorder = self.recorder
         earliest, latest = recorder.get_restore_bounds(instant, reply, is_unsplit)
-        if earliest < timeline[0][1]:  # The model has forgotten that state.
+        if timeline[0][0] == self.first_transition_time:
+            timeline = [(0, 0, {}), *timeline]
+        elif earliest < timeline[0][1]:  # The model may have forgotten that state.
             return
         result = await recorder.list_parts(namespace, self.prefix, reply.json["revision"])
         if not result:

@@ -1312,6 +1312,15 @@ TEST_F(SplitRestoreTest, TheLastChangeBeforeAnIdlePeriodHasACutWithItsTime) {
   EXPECT_NEAR(progress->report.state_time_ms, time_ms, 100);
 }
 
+TEST_F(SplitRestoreTest, TheUndoOfADropWithoutAViewTakesNoEarlierCut) {
+  Split();
+  CommitMutations({CreatePut(GetNode(), "t", "p0")});
+  RunFor(kMaxCutDelay);
+  CommitMutations({Rename{"t", "p0", "p1"}});
+  const OperationId id = CommitMutations({Drop{"t", "p", /*is_permanent=*/true}});
+  EXPECT_EQ(Restore({"t", "copy", id, {}, {}, "p"}).code(), StatusCode::kExpired);
+}
+
 TEST_F(SplitRestoreTest, KeepsItsStatesAfterAllLeadersHaveChanged) {
   Split();
   RunFor(2s);

@@ -302,6 +302,9 @@ Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest requ
     DEED_CO_RETURN_IF_ERROR(CheckDroppedPrefix(request, receipt));
     if (receipt.has_prior_index()) {
       query.set_index(receipt.prior_index());
+    } else if (!receipt.dropped_prefix_digests().empty()) {
+      co_return MakeNotRetainedError(
+          request);  // S262: an undo brings back exactly the dropped parts.
     } else {
       query.set_before_commit_time_ms(receipt.time_ms());
     }
