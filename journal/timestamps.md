@@ -34,7 +34,7 @@ All were judged by reasoning or in `model/timestamps.pml`. Only the chosen ones 
 | | Ignore it once both clocks have agreed | Chosen. A paused machine backdates its commits until its time daemon corrects it. |
 | A commit time that is ahead | It stands still until the clock arrives. | Rejected. `If-Modified-Since` would get 304 for every overwrite of that period. |
 | | It advances at half the clock's speed. | Chosen. It needs one stored clock reading, and replaces the gateway's query of all shards for a date condition. |
-| The time of `--at` | The commit time, as the design review proposed | Rejected. One slow clock would select a state after the mistake, which four scripts of 0.6.0 forbid. The second value costs one optional field. |
+| The time of `--at` | The commit time | Rejected. One slow clock would select a state after the mistake, which four scripts of 0.6.0 forbid. The second value costs one optional field. |
 | A state of a split table | Filter by commit times, as Lamport clocks | Rejected. They miss the order that a client creates between two shards (`MUTANT_STATE_FILTERS_BY_TIME`). |
 | The start of a TTL | Store it with the part | It ends early after a pause (`MUTANT_TTL_STARTS_AT_BINDING`). |
 | | Correct it after a detected pause, as 0.6.0 did | Rejected. It needs the check before the acknowledgement, and a checkpoint or a split before the correction still hides the pause. |

@@ -10,4 +10,4 @@
 
 **Cost.** One more entry for each move.
 
-**Test.** `TimelineMoveTest.FindsAMoveAfterLaterChangesInItsSecond`.
+**Test.** `TimelineTest.FindsAMoveAfterLaterChangesInItsSecond`.
