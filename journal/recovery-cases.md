@@ -15,13 +15,14 @@ The runs of 0.7.0 shared a machine of 32 cores at load averages of 43 to 56. Fig
 | `stuttering_leader` | The same | 300 | 413† | 224 | Met |
 | `long_stuttering_leader` | The same | 300 | 609† | 259 | Met |
 | `partial_partition` | p99 | 800 | 4,617† | 229 | Met |
+| `hot_key` | p99 | 1,000 | 522† | 661 | Met |
+| `saturated_store` | The recovery | 5,000 | 36,000 to 39,000† | 39,000 | Missed |
 
 The other cases have run only on 0.6.0†, with an earlier form of the script.
 
 | Case | 0.6.0 | State then |
 |---|---|---|
 | `kill_after_throttling` | The slowest publish took 6.9 and 10.2 s. | Missed |
-| `saturated_store` | The recovery took 36 to 39 s. | Missed |
 | `slow_log_partition` | p99 2.1 s | Missed |
 | `complete_partition` | p99 3.4 s, and 3.8 times the requests | Missed |
 | `killed_third`, `killed_fleet` | p99 1.6 and 3.4 s | Missed |
@@ -32,7 +33,7 @@ The other cases have run only on 0.6.0†, with an earlier form of the script.
 | `overload_2x`, `overload_10x` | New calls recovered after 5 s, and after over 35 s. | Missed |
 | `synchronized_bursts` | p99 607 ms | Missed |
 | `read_storm` | Small parts had a p99 of 379 ms. | Missed |
-| `store_outage`, `hot_key` | The slowest publish took 2.45 s; p99 522 ms | Met |
+| `store_outage` | The slowest publish took 2.45 s. | Met |
 | `wide_parts`, `large_parts` | Small parts had a p99 of 177 and 181 ms. | Met for those |
 
 `killed_leader_of_many_tables` has no recorded result.

@@ -130,17 +130,18 @@ A tree of queries would spare the successor its handshakes, but each silent inne
 ### Reads
 
 A read of an exited leader's table now has the successor take over. Before, each reader loaded the log, and the subscribers of 2,000 idle tables sent about 4,000 GETs a second until the collector's next round.
+Now they sent 373 a second between 10 and 20 s after the kill, and 5 between 30 and 40 s. The former are probably the rewrites of the 2,000 bindings.
 Both the reader and the successor must be refused, so one node's firewall takes no table from its leader. The readers of a silent leader still read the store: in a partition, their takeovers would pull tables away from the writers.
 
 ### A slow slot is no standstill
 
-After a store outage on full links, 4 of 12 seeds sealed a healthy leader. Its pings failed, and its oldest slot was late while later segments kept arriving. Those now count as progress.
+After a store outage on full links, 4 of 12 seeds sealed a healthy leader. Its pings failed, and its oldest slot was late while later segments kept arriving. Those now count as progress, and those four seeds seal nothing, although other changes have also reshuffled them.
 
 ### What stands in the way
 
 - **A killed leader** needs five writes in a row: the fence, the seals, the binding, the marker and the commit. The median table commits after about 0.75 s, and the slowest of dozens meets the tail of the last three.
 - **A paused leader** is fenced only after 0.9 s: 300 ms to suspect it, 100 for the release request, 400 of grace, and 100 for the last look. An idle leader behind a complete partition needs that grace to release, and a pause of 600 ms must cause no seal.
-  A silent zone takes the same path.
+  A silent zone takes the same path. `PeersCommitWithinTwoSecondsOfAPause` takes 1.56 to 1.97 s in its 20 seeds, so its limit has almost no margin.
 - **A rolling restart** moves each table with three writes in a row.
 
 [The handover of whole logs](log-handover.md) removes two of the writes. The grace can go only once calls can pass through the store.
