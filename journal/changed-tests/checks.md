@@ -7,3 +7,4 @@
 | The fault `power_loss` of the history checker | It reserves its node at once. | Two such faults could restart one node twice, and the second process exited at its occupied port. | The same |
 | The engine, transfer, drop and id scenarios of `deed-sim` | Their calls and checks are now workloads, and their namespaces have other names. In the drop scenario, each read selects its own node. The fsck loop of that scenario pauses up to 2 s instead of 3 s. | The combined simulation runs them too. | Their faults and checks are unchanged. Only in the combined simulation may a call fail with a transient error. |
 | `test_python_client_passes_its_own_tests[release-0.6]` | All tests of that client must pass. | It expected those of open uploads to fail, as the ones of 0.5.0 do. | Stricter |
+| `tests/history_checker/permitted_errors.py` | It also knows the message with which 0.6.0 rejects a later format. | An upgrade under load reported each such reply of the paused older node. | Still only a fenced older node may send it. |

@@ -11,6 +11,7 @@ DAMAGE_DELAY_S = 1  # A call can share a read that began before the object was r
 # An unresolved outcome and the gateway have one code each for all permanent errors of the store.
 UNSPECIFIC_CODES = {"store_error", "InternalError"}
 FORMAT_CODES = {"unsupported_format", *UNSPECIFIC_CODES}
+FORMAT_MESSAGE = re.compile("has format version|has a format version above")
 DAMAGE_CODES = {"corrupt", *UNSPECIFIC_CODES}
 
 
@@ -66,7 +67,7 @@ class PermittedErrors:
             (token,) = parse_qs(urlsplit(target).query).get("continuation-token", [None])
             return self.is_newer_token_rejected(token, reply)
         code = get_error_code(reply)
-        if "has format version" in message:
+        if FORMAT_MESSAGE.search(message):
             return code in FORMAT_CODES and self.cluster.is_fenced(reply.node)
         return code in DAMAGE_CODES and self.names_missing_object(message, reply.start, reply.end)
 
@@ -75,7 +76,7 @@ class PermittedErrors:
         had_older_node = start_time < self.cluster.older_nodes_end_time
         if "UUIDv7" in message:  # An older node rejects aligned ids.
             return code == "invalid_argument" and had_older_node
-        if "has format version" in message:
+        if FORMAT_MESSAGE.search(message):
             is_upgrading = had_older_node and end_time > self.cluster.upgrade_start_time
             return code in FORMAT_CODES and is_upgrading
         return code in DAMAGE_CODES and self.names_missing_object(message, start_time, end_time)
