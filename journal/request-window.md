@@ -57,6 +57,19 @@ window with a higher tolerance, not a floor.
 Two things had depended on the old limit's persistence. Nodes without a log took it as the sign to store no packs, and otherwise took a third of the bucket's writes; their leaders now tell them. And the collector's reads were nearly free, so its window has a higher floor.
 The write limit's floor rose from 1 to 2 a second, since five 503s in a row spaced a log's segments by a second.
 
+## An outage on limited links
+
+The cells have the medians of `drain_rate_fraction` and of the recovered p99 ratio in `store_outage_on_limited_links`, seeds 1 to 5.
+
+| Variant | Medians |
+|---|---|
+| 0.6.0; the commit before the window | 1.20, 1.75; 1.02, 1.84 |
+| A write is sent again once its read-back has had no reply for 2 s | 0.97, 2.04 |
+| The same with a probe every 500 ms; every 250 ms | 0.95, 2.29; 0.83, 2.87 |
+| **A write is sent again only after the store has replied to its read-back** | 1.13, 1.75 |
+
+The guess was that rare probes find the end too late. Instead, each probe of a write was a large upload on a full link.
+
 ## A slow store path
 
 `PlacementTest.NodeWithASlowStorePathIsDegradedUntilThePathRecovers` began to miss its 3 s. The window was not the cause: 1 of 61 seeds missed them with it, and 3 with its reaction to late replies turned off. One witness needed 200 ms for its write, so the

@@ -144,16 +144,15 @@ class Resolution {
     co_return Status();
   }
 
-  // If only the reply was lost, a read-back ends the resolution, and saves the upload. After an
-  // outage it is slow, and uploads that did not wait for it would fill the link.
+  // If only the reply was lost, a read-back ends the resolution, and saves the upload. Uploads
+  // that did not wait for it would fill the link during an outage.
   Task<Status> ReplaceOverdueCopy() {
     const Future<bool> is_absent;
     TaskScope read_backs(runtime_);
     read_backs.Spawn(RepeatReadBack(is_absent));
     const bool is_overtaken =
         co_await write_gate_->WaitUntilCopyCanHelp(last_transmission_time_, context_.deadline);
-    co_await is_absent.Wait(
-        std::min(context_.deadline, runtime_.GetTime() + controller_.tuning().min_late_duration));
+    co_await is_absent.Wait(context_.deadline);
     if (outcome_.IsReady() || runtime_.GetTime() >= context_.deadline) {
       co_return last_error_;
     }
@@ -168,7 +167,7 @@ class Resolution {
     co_return co_await TransmitWithPermit(start_time_);
   }
 
-  // Sets `is_absent` once the store has answered one of the reads.
+  // Sets `is_absent` once the store has replied to one of the reads.
   Task<> RepeatReadBack(Future<bool> is_absent) {
     for (TimePoint send_time = last_transmission_time_; !is_absent.IsReady();) {
       co_await read_gate_->WaitUntilCopyCanHelp(send_time, context_.deadline);
@@ -261,7 +260,7 @@ class Resolution {
     failed_.NotifyAll();
   }
 
-  // Sets `is_absent` if the store answers.
+  // Sets `is_absent` if the store replies, even with an error.
   Task<> ReadBack(std::optional<Permit> spare_permit = std::nullopt,
                   std::optional<Future<bool>> is_absent = std::nullopt) {
     Result<Permit> permit = spare_permit
@@ -281,7 +280,9 @@ class Resolution {
     const Result<GetReply> object =
         co_await SendGet(pool_, std::move(request), *std::move(permit), context_.deadline);
     RecordRequestLatency(start_time);
-    if (is_absent && !IsTransient(object.code())) {
+    const auto* error = object.status().GetDetail<StoreError>();
+    if (is_absent &&
+        (!IsTransient(object.code()) || (error != nullptr && error->http_status != 0))) {
       is_absent->Set(object.code() == StatusCode::kMissingObject);
     }
     if (object.code() == StatusCode::kMissingObject) {
