@@ -365,3 +365,33 @@ Ten idle nodes send less than one store request a second each, the collector inc
 SHA-256 rate, where the target is 80%. [collector.md](volume-figures.md) has the
 rounds over an index of 900 million objects. The journals of the [Python client](http-api.md#latency-of-the-python-client) and
 [the gateway](s3-gateway.md#latency-of-single-requests) have the cost of those interfaces.
+
+## 0.6.0 against 0.5.0
+
+In 0.6.0, each commit and each resolve waits for [one more GET](../docs/protocol.md#a-log-has-one-end).
+The two versions ran alternately on an idle virtual machine with 32 AMD EPYC cores and 128 GiB, each with its own generator and emulator. Each cell lists the three runs or their range.
+All runs kept the offered rate, and none had a violation, an error or an unresolved operation.
+
+```sh
+deed cluster up --dir DIR --nodes 32 --gc-retention 20 --in-memory    # and again with --zonal-logs
+deed bench --dir DIR --json --seed 1 --warmup 20 --duration 12 \
+    --verify-parts 1000 --settle-timeout 15 --verify-timeout 20
+```
+
+| 32 nodes, 4,267 parts/s | A pre-release build of 0.6.0 | 0.5.0 |
+|---|---|---|
+| Standard logs: publish | 107 / 177, 105 / 173, 106 / 180 | 85 / 148, 81 / 139, 82 / 139 |
+| Resolve | 63 / 121, 64 / 116, 63 / 116 | 48 / 94, 43 / 93, 44 / 88 |
+| Merge | 162 / 310, 165 / 294, 160 / 298 | 133 / 243, 122 / 237, 126 / 230 |
+| Cost; node CPU time per part, ms | $0.86 to $1.05; 1.06 to 1.15 | $0.71 to $0.77; 1.07 to 1.16 |
+| Zonal logs: publish | 34 / 57, 34 / 54, 34 / 54 | 19 / 32, 20 / 32, 19 / 33 |
+| Resolve | 34 / 58, 34 / 59, 35 / 59 | 24 / 62, 24 / 59, 24 / 62 |
+| Merge | 53 / 95, 52 / 92, 52 / 92 | 30 / 57, 31 / 57, 31 / 58 |
+| Cost; node CPU time per part, ms | $1.39 to $1.46; 1.57 to 1.60 | $1.18 to $1.20; 1.27 to 1.34 |
+
+With standard logs, the median publish takes 24 ms longer, and the median resolve 19 ms. Both miss their targets of 75 / 125 and 30 / 70.
+
+**The zonal rows are of an earlier design,** which needed only two buckets and read the log's head beside each write.
+
+DuckDB is slower too. On a busy machine, [scans of 10 million cached rows](bugs/duckdb_filtered_scan_returns_null_for_structs.md) took 1.1 to 8.6 times as long as before its fixes,
+and [queries at S3's latency](bugs/known_20_duckdb_join_sees_half_of_transaction.md) 1.6 to 6.7 times. Its inserts were not measured.
