@@ -1,6 +1,6 @@
 # One window of requests for each key range
 
-Figures are simulated (`deed-load-sim`, seed 1) unless they say real. Real runs had a machine of 32 cores at a load average of 50 to 65. Nothing ran on 300 nodes.
+Figures are simulated (`deed-load-sim`, seed 1) unless they say real. Real runs had a machine of 32 cores at a load average of 50 to 80. Nothing ran on 300 nodes.
 
 ## Problem
 
@@ -75,8 +75,17 @@ The guess was that rare probes find the end too late. Instead, each probe of a w
 `PlacementTest.NodeWithASlowStorePathIsDegradedUntilThePathRecovers` began to miss its 3 s. The window was not the cause: 1 of 61 seeds missed them with it, and 3 with its reaction to late replies turned off. One witness needed 200 ms for its write, so the
 health check waited 1.5 s and was inconclusive. A second sample now starts after 750 ms beside the first.
 
+## Real processes
+
+| Case | 0.6.0 | With the window |
+|---|---|---|
+| `saturated_store`: until the p99 is below 1.5 s | 36 to 39 s | 2 s with a read timeout of 3 s, and 834 requests in the queue; 0 s with one of 8 s, and 406. The p99 is below 500 ms after 6 s. |
+| `kill_after_throttling`: the slowest publish | 6.9 and 10.2 s | 1.4 s |
+| `busy_log_stalls_after_long_outage` | 1.2 to 2.1 s | 0.8 to 1.2 s, of which the upload of 85 MB through the script's proxy is about half. Its limit is 1 s. |
+
 ## What remains
 
+- [Listings beside a saturated store](bugs/saturated_store_machine_does_not_recover.md) still keep it saturated.
 - `RateController` still paces writes and deletions, with its background fraction. The branches for throttled reads in `src/log` remain, and so do `IsRecovering`, for stall reports and packs, and the store-queue signal of `LinkMonitor`,
   which sees a queue of bytes that is shorter than 300 ms. Their removal was not tried.
 - A store that turns slow with a constant latency looks like a queue for up to 20 minutes, and gets twice the usual requests in flight.
