@@ -61,7 +61,7 @@ Task<Status> WitnessQuery::RunFirstRound(LogId log, std::shared_ptr<AddressSet> 
   if (!IsWitness(log)) {
     DEED_CO_RETURN_IF_ERROR(co_await AddRegisteredServers(log, *addresses));
   }
-  co_await AskServers(log, Purpose::kSeal, {addresses->begin(), addresses->end()});
+  *addresses = co_await AskServers(log, Purpose::kSeal, {addresses->begin(), addresses->end()});
   co_return Status();
 }
 
@@ -102,7 +102,8 @@ Task<Status> WitnessQuery::AskRegisteredServers(LogId log, Purpose purpose) {
   co_return Status();
 }
 
-Task<> WitnessQuery::AskServers(LogId log, Purpose purpose, std::vector<std::string> addresses) {
+Task<WitnessQuery::AddressSet> WitnessQuery::AskServers(LogId log, Purpose purpose,
+                                                        std::vector<std::string> addresses) {
   // Only the caller of the writer's last commit may have the final position.
   const auto needs_all_servers = [&] {
     return identity_.mode != NodeMode::kServer ||
@@ -114,22 +115,25 @@ Task<> WitnessQuery::AskServers(LogId log, Purpose purpose, std::vector<std::str
     unsampled_addresses.push_back(std::move(addresses.back()));
     addresses.pop_back();
   }
-  TimePoint answer_time = runtime_.GetTime();
+  Answers answers{.last_time = runtime_.GetTime()};
   TaskScope calls(runtime_);
   for (std::string& address : addresses) {
-    calls.Spawn(AskServer(log, std::move(address), answer_time));
+    calls.Spawn(AskServer(log, std::move(address), answers));
   }
-  while (calls.size() > 0 && runtime_.GetTime() < answer_time + GetAnswerTimeout()) {
-    co_await calls.Join(0, answer_time + GetAnswerTimeout());
+  while (calls.size() > 0 && runtime_.GetTime() < answers.last_time + GetAnswerTimeout()) {
+    co_await calls.Join(0, answers.last_time + GetAnswerTimeout());
   }
   runtime_.Count<"peer.late_witnesses_skipped">(calls.size());
   if (!unsampled_addresses.empty() && needs_all_servers()) {
-    co_await AskServers(log, purpose, std::move(unsampled_addresses));
+    answers.addresses.merge(co_await AskServers(log, purpose, std::move(unsampled_addresses)));
+  } else {
+    answers.addresses.insert(unsampled_addresses.begin(), unsampled_addresses.end());
   }
+  co_return std::move(answers.addresses);
 }
 
 // A reply has the position only if its sender has found this process in its own pool (S25).
-Task<> WitnessQuery::AskServer(LogId log, std::string address, TimePoint& answer_time) {
+Task<> WitnessQuery::AskServer(LogId log, std::string address, Answers& answers) {
   const TimePoint retry_deadline = runtime_.GetTime() + kMinWitnessWait;
   PeerRequest request;
   request.message.set_probe_log_id(log.value);
@@ -138,7 +142,8 @@ Task<> WitnessQuery::AskServer(LogId log, std::string address, TimePoint& answer
         co_await peers_.Call(address, request, runtime_.GetTime() + kCommandAnswerTimeout);
     if (reply.ok() && reply->code() != pb::Reply::FAILED) {
       pool_.guard->RecordAcknowledgedPosition(log, reply->witnessed_position());
-      answer_time = runtime_.GetTime();
+      answers.last_time = runtime_.GetTime();
+      answers.addresses.insert(std::move(address));
       co_return;
     }
     if (peers_.IsRefusing(address) || runtime_.GetTime() >= retry_deadline) {

@@ -39,7 +39,7 @@ class WitnessQuery {
   // For a takeover: starts to ask the nodes at `addresses` like CollectPositions, and unless
   // IsWitness also the registered servers. Call the result after the fence. It waits for the
   // answers. Unless `has_writer_exited`, the writer may have acknowledged segments since, so it
-  // then asks again those that the first round has not found unreachable. It must not outlive this
+  // then asks again, except those that have not answered. It must not outlive this
   // object.
   std::function<Task<Status>(TimePoint)> StartQuery(LogId log, AddressSet addresses,
                                                     bool has_writer_exited);
@@ -47,15 +47,21 @@ class WitnessQuery {
  private:
   enum class Purpose : uint8_t { kSeal, kRead };
 
+  struct Answers {
+    TimePoint last_time;
+    AddressSet addresses = {};
+  };
+
+  // Removes the servers that do not answer from `addresses`.
   Task<Status> RunFirstRound(LogId log, std::shared_ptr<AddressSet> addresses);
   // `addresses` is null if the first round suffices.
   Task<Status> FinishQuery(LogId log, Future<Status> first_round,
                            std::shared_ptr<AddressSet> addresses, TimePoint deadline);
   Task<Status> AddRegisteredServers(LogId log, AddressSet& addresses);
   Task<Status> AskRegisteredServers(LogId log, Purpose purpose);
-  Task<> AskServers(LogId log, Purpose purpose, std::vector<std::string> addresses);
-  // Sets `answer_time` if the server answers.
-  Task<> AskServer(LogId log, std::string address, TimePoint& answer_time);
+  // Returns `addresses` without the servers that were asked and have not answered.
+  Task<AddressSet> AskServers(LogId log, Purpose purpose, std::vector<std::string> addresses);
+  Task<> AskServer(LogId log, std::string address, Answers& answers);
   Duration GetAnswerTimeout() const;
 
   PoolAccess& pool_;

@@ -75,6 +75,17 @@ TEST_F(WitnessQueryTest, UnreachableServerDelaysOnlyTheFirstRound) {
   bystander_.runtime().Resume();
 }
 
+// The slack of a slow network can keep a lost zone's pings from failing during the first round.
+TEST_F(WitnessQueryTest, SilentServerWithoutAFailedPingDelaysOnlyTheFirstRound) {
+  DisturbQueries(bystander_, bystander_.runtime().GetTime() + 1min, /*replies_with_error=*/false);
+  const LogTail::SealCheck query = StartQuery(/*has_writer_exited=*/false);
+  cluster_.scheduler().RunFor(700ms);
+  witness_.pool().guard->RecordAcknowledgedPosition(kLog, 8);
+  const TimePoint fence_time = cluster_.scheduler().GetTime();
+  EXPECT_EQ(FinishQuery(query), 8);
+  EXPECT_LT(cluster_.scheduler().GetTime() - fence_time, 10ms);
+}
+
 TEST_F(WitnessQueryTest, ServerThatAnswersOnlyPingsDoesNotStallATakeover) {
   sim::SimNode& leader = StartNode("leader");
   ASSERT_THAT(Publish(leader, "table", "first"), IsCommitted());
