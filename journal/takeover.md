@@ -122,7 +122,7 @@ All three suspected defects were real, and `tests/node/witness_query_test.cc` ha
 | Defect | Now |
 |---|---|
 | An error reply counted as position 0. | It is repeated for 300 ms. |
-| The servers were asked only when the detection began. | They are asked again after the fence, beside the walk, unless the writer had exited. |
+| The servers were asked only when the detection began. | Those that have answered are asked again after the fence, beside the walk, unless the writer had exited. |
 | One server that answered only pings delayed each seal by 3 s. A successor that had not heard from the writer also asked all servers a second time, after the walk. | A round ends when no answer has come for about 400 ms. The registered servers are part of the first round. |
 
 A tree of queries would spare the successor its handshakes, but each silent inner node would add a timeout. It was not built. Whether this query caused the fleet's extra second is not established: the simulator has no handshakes, which cost 4.5 ms a pair there.
@@ -136,6 +136,20 @@ Both the reader and the successor must be refused, so one node's firewall takes 
 ### A slow slot is no standstill
 
 After a store outage on full links, 4 of 12 seeds sealed a healthy leader. Its pings failed, and its oldest slot was late while later segments kept arriving. Those now count as progress, and those four seeds seal nothing, although other changes have also reshuffled them.
+
+### The first runs on the fleet
+
+Each is one run, on other machines than those of 0.6.0, and without the store's windows. The two changes below came after them, and **have not run on the fleet**.
+
+| Event | 0.6.0 | First run | What the counters show |
+|---|---|---|---|
+| A paused leader's last table | Not run | 3.4 s | The median was 1.8 s. It was not traced. |
+| A silent zone's last table | 4.9 s | 9.1 s | 88 of 100 logs were sealed within 4 s. The witness rounds gave up on 7,744 servers, so the round after the fence often waited for the lost zone again, whose pings had not failed yet. |
+| The p99 of a rolling restart | 644 ms | 5,580 ms | The nodes' own p99 was about 1.6 s when the clients' was 10 s. The clients' retries rose from 5,000 to 40,000 a second. There were 2 seals, 20 degradations and 157 selected relays. |
+
+- The second round of witnesses now omits the servers that did not answer the first. That saves about half a second for each seal, which does not explain 9.1 s. The split shared table also had 432 aborted tries, and the zone returned before the last table committed.
+- A draining node answered 503 without a hint, so `deed bench` tried it three more times, and then the next node, which was the next to restart. One slow request keeps a node draining, and two machines had lost 3.4 and 4 of their 8 cores.
+  That fits the retries, but the drain times were not recorded. Such responses now have `Deed-Degraded`, on which clients change their node.
 
 ### What stands in the way
 

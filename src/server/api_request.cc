@@ -80,7 +80,8 @@ Task<Status> ApiRequest::Respond(HttpResponse response) {
   if (response.status == 503) {
     response.headers.emplace_back("Retry-After", "1");
   }
-  if (context.service.IsDegraded()) {
+  // Without it, clients would keep sending to a node that drains, and wait out their backoff.
+  if (context.service.IsDegraded() || context.requests.IsDraining()) {
     response.headers.emplace_back("Deed-Degraded", "true");
   }
   if (context.is_unready) {

@@ -187,9 +187,9 @@ def test_sigterm_lets_a_running_request_finish(start_cluster):
         wait_until(lambda: b"deed_http_active_requests 2" in node.request("GET", "/metrics").body)
         node.send_signal(signal.SIGTERM)
         wait_until(lambda: not node.is_ready())
-        assert (
-            node.publish(NAMESPACE, "late", {"f": b""}).expect(503).json["outcome"] == "unresolved"
-        )
+        rejection = node.publish(NAMESPACE, "late", {"f": b""}).expect(503)
+        assert rejection.json["outcome"] == "unresolved"
+        assert rejection.headers["Deed-Degraded"] == "true"
         connection.send(body[1000:])
         assert connection.getresponse().status == 200
     assert cluster.restarted_processes[0].wait(TIMEOUT_S) == 0
