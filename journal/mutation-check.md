@@ -218,6 +218,7 @@ The check runs the named test for these, and reports them apart from the simulat
 | The nodes of a seed share one configuration, and the oracles know only its periods. | `leader_applies_own_periods`, `shorter_retention_is_retroactive` |
 | All simulated nodes share one schema, so none sends an unknown field. | `unknown_fields_ignored` |
 | It needs a slow clock at a commit and a takeover before that part's timer ends, which few seeds combine. | `ttl_counts_from_commit_time` |
+| It needs a TTL that is bound between a pause and the store's next reply. A search of `--engine` found none within about five minutes. | `ttl_starts_at_binding` |
 | They need two wrong clocks or a stopped wall clock beside a split or a restore, which no scenario combines. | `move_leaves_commit_time_behind`, `position_time_from_one_clock` |
 | They need a step that is delayed across a rare event: an unfinished checkpoint, an unloading, an archive of receipts, a split or a clock correction. | `unfinished_checkpoint_raises_epoch`, `unfinished_checkpoint_drops_holds`, `snapshot_replaces_later_marker`, `late_upgrade_raises_marker`, `runs_selected_once`, `claim_kept_in_new_generation`, `retention_ignores_clock_skew` |
 
