@@ -38,4 +38,6 @@ A combined seed also keeps receipts for their default period, and runs no erasur
 
 ## What remains
 
+CI runs no combined seed yet. Each change of the code gives it other seeds, so that needs some thousand clean ones on one commit first. A seed takes about 1.5 s of CPU time.
+
 The damage, upgrade, gateway and disk cache scenarios, imports and exports are not workloads yet. A deletion of an object that only a workload's table references is found by a later read or by `fsck`, not at its instant.

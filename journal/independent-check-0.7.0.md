@@ -33,6 +33,8 @@ Each has five nodes and 50 or 60 s of load.
 | Also pool periods | 41; upgrade | 4,469 | 16 | One kind, a false alarm |
 | The same, with the checker corrected | 41; upgrade | 4,003 | 17 | None |
 | The same | 42; upgrade of zonal logs | 2,366 | 14 | None |
+| Also the request windows and the fixes below | 51; wrong clocks, exchanges | 4,123 | 27 | None |
+| The same | 52; zonal, throttling | 3,443 | 13 | None |
 
 The run with seed 12 had 14 seals, 5 missed witnesses, 260 tombstones and 2,350 relayed calls. [The list of changed tests](changed-tests/checks.md) explains the false alarms.
 
@@ -44,6 +46,8 @@ The run with seed 12 had 14 seals, 5 missed witnesses, 260 tombstones and 2,350 
 | A node aborted in 1% of the seeds, because an excision started after another task had reserved its tiers. A spawned task starts only when its caller suspends. | Fixed: the excision repeats its check. Only those seeds cover it. |
 | The undo of a drop in a split table, just after its undo period, succeeded with an earlier logged cut. The main simulation found it too. | Fixed: it is `expired`. |
 
+After the first two fixes, 1,200 new seeds passed. So did 600 more with the third fix and the request windows.
+
 ## Not checked
 
-No run changed a period with `deed settings set` under load, restored a real process from a memory snapshot, or used more than one machine. The runs on real processes precede the request windows and the three fixes above.
+No run changed a period with `deed settings set` under load, restored a real process from a memory snapshot, or used more than one machine.
