@@ -8,4 +8,4 @@ try aborts, since the source's intent follows that segment in its log. Until the
 
 **Fix.** fsck reports no missing segment for a part that a try without a decision has staged. It still reports missing blobs and packs of such a part.
 
-**Test.** `TransferTest.FsckAcceptsAStagedPartWhoseSegmentWasNeverWritten`.
+**Test.** `TransferTest.NoPartIsStagedBeforeItsSegmentIsWritten`. Since 0.7.0, a transfer waits for the segment, so only an earlier release leaves this state.

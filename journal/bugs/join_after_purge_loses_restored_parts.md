@@ -19,7 +19,7 @@ Parts that a join of 0.5.0 has already hidden [need a repair](parts_hidden_by_ol
 **Cost, by reasoning.** The runs of a split table are now rewritten once after each join or transfer, as they are after a split.
 
 **Leads.** The stale shadows could also arise at a first split, which the same fix covers. A transfer does stage parts whose segment is unproven, but the source's intent follows them in the same log, so no such
-transfer commits. A proof before the lock's reply was tried and reverted: it adds a wait, and `TransferTest.FsckAcceptsAStagedPartWhoseSegmentWasNeverWritten` covers that state.
+transfer commits. A proof before the lock's reply was tried and reverted, since it adds a wait. Version 0.7.0 has that proof.
 
 **Tests.** `PendingDropTest.AJoinIgnoresTheMisplacedShadowsOfAnEarlierRelease` and `...OfTheRoot` build the state of 0.5.0, and failed before the fix. `RunOracle` now requires that each flushed name is in its
 shard's range, and that a move leaves no resident dropped part. The first of these checks alone failed in none of 1,010 seeds before the fix, so `deed-sim --drops` was added, with slow purges and an exact model.

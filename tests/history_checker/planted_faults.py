@@ -101,6 +101,9 @@ def plant_fault(kind, method, target, reply, operations):
     elif kind == "false_refusal" and method == "PUT" and "/parts/c%2F" in target:
         body = body | {"outcome": "refused", "reason": "upload_lost"}
     elif kind == "other_outcome" and "/operations/" in target and body.get("parts"):
+        # A false first outcome may be contradicted by nothing that a client observes in time.
+        if not (body.get("evidence") and operations.get(body["operation_id"], {}).get("evidence")):
+            return False
         body["parts"][0]["version"] = "9-9"
     elif kind == "skipped_change" and changes[0]["added"]:
         changes.pop(0)

@@ -399,7 +399,7 @@ TEST_F(TransferTest, ACompactionWaitsForTheLastStepOfALargeResolution) {
   EXPECT_EQ(ListInfos("b").size(), 1001);
 }
 
-TEST_F(TransferTest, FsckAcceptsAStagedPartWhoseSegmentWasNeverWritten) {
+TEST_F(TransferTest, NoPartIsStagedBeforeItsSegmentIsWritten) {
   cluster_.default_config().tuning.placement.min_tenure = 60min;
   StartNodes();
   ASSERT_THAT(Publish(GetNode(), "a", "first"), IsCommitted());
@@ -414,7 +414,7 @@ TEST_F(TransferTest, FsckAcceptsAStagedPartWhoseSegmentWasNeverWritten) {
   std::ignore =
       SpawnFuture(GetNode().tasks(), GetNode().core().Commit({{ExchangeNamespaces{"a", "b"}}}));
   cluster_.scheduler().RunFor(100ms);
-  ASSERT_TRUE(std::ranges::any_of(target->state().parts(), [](const auto& entry) {
+  ASSERT_TRUE(std::ranges::none_of(target->state().parts(), [](const auto& entry) {
     return entry.second->name().ends_with("unwritten");
   }));
   target.reset();
