@@ -11,9 +11,11 @@
 #include <utility>
 #include <vector>
 
+#include "attempt/register.h"
 #include "base/names.h"
 #include "catalog/draft.h"
 #include "catalog/internal_parts.h"
+#include "format/keys.h"
 #include "format/shard_name.h"
 #include "runtime/combinators.h"
 
@@ -149,7 +151,10 @@ Task<Status> StartTtls(LogSession& session, ShardLeaderPointer shard, TimePoint 
   }
   const std::vector<PartPointer> parts(unique_parts.begin(), unique_parts.end());
   const TimePoint start_time = session.pool().runtime.GetTime();
-  DEED_CO_RETURN_IF_ERROR(co_await session.head().ProveOpen(deadline));
+  // A read proof would not do, since that of a zonal log reads nothing from the standard bucket.
+  DEED_CO_RETURN_IF_ERROR(
+      (co_await ReadRegister<pb::Head>(session.pool(), GetHeadKey(session.log()), deadline))
+          .status());
   if (!session.pool().clocks.HasReadingSince(start_time)) {
     co_return MakeError(StatusCode::kUnavailable, "the store's reply has no Date header");
   }

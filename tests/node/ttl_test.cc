@@ -209,6 +209,15 @@ TEST_F(TtlTest, ASlowWriteThatItsLeaderHasSurvivedMakesNoTimeAmbiguous) {
 
 INSTANTIATE_TEST_SUITE_P(Delays, PausedClockTtlTest, ::testing::Values(0, 1500, 10'000));
 
+TEST_F(TtlTest, AZonalLogStartsATtlAtOnce) {
+  cluster_.EnableZonalLogs();
+  cluster_.server().SetFaults({{.latency_multiplier = 10}});  // Slower than the zonal buckets.
+  sim::SimNode& node = cluster_.StartNode("n0");
+  ASSERT_THAT(Commit(node, CreateTtlPuts("t", 1, 1min)), IsCommitted());
+  RunFor(600ms);
+  EXPECT_EQ(GetCounter("node.ttls_started"), 1);
+}
+
 TEST_F(TtlTest, ACommandStartsItsTtlsBeforeItExits) {
   sim::SimNode& command = cluster_.StartNode("command", NodeMode::kTransient);
   ASSERT_THAT(Commit(command, CreateTtlPuts("t", 1, 1min)), IsCommitted());
