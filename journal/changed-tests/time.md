@@ -26,7 +26,7 @@
 | The simulator's workload of transfers | It gains a probe of commit times, and its scenario gains clock errors. | S260 |
 | The simulator's checks of S69, S91 and S169 | They are replaced by `CheckSelectedState`, which now covers unsplit namespaces too, and by a check of S260 for every change of every name. | A |
 | The history checker's `restore_at_time`, `observe_earlier_time` and `restore_before_operation` | The state must have been current at its `state_time_ms`, which must not exceed the requested time. An unsplit table keeps its bound of a second. With clock faults, the state may be earlier by the greatest offset. A state that may precede the writer's last 300 transactions is not compared. | A, B |
-| `SplitRestoreTest.KeepsItsStatesAfterAllLeadersHaveChanged`; the scripts `known_21_restore_reorders_with_clock_error` and `restore_expires_after_shard_move` | They accept any prefix of the publishes before the operation. The first bounds its age, the second spreads its publishes over two cuts, and the third still accepts no `expired`. | A |
+| `SplitRestoreTest.KeepsItsStatesAfterAllLeadersHaveChanged`; the scripts `known_21_restore_reorders_with_clock_error` and `restore_expires_after_shard_move` | They accept any prefix of the publishes before the operation. The first bounds its age, the second spreads its publishes over two cuts and requires a state with parts, and the third still accepts no `expired`. | A |
 | `SplitRestoreTest.UndoOfAMergeBindsNoSourceBesideItsOutput`, `ARestartWithAnotherRevisionEndsTheEarlierCall`, `ARetryBindsNothingAfterARestartWithAnotherRevision`, `ConcurrentRestoreTest`, `ViewTest.RestoreBeforeAnOperationHasExactlyTheEarlierOnes`; the scripts that call `wait_for_logged_cut` | They wait for a cut before the operation. Their assertions are unchanged. | A |
 | The script `restore_before_uses_position_from_before_split` | The state must have the parts that were listed before the split, instead of those before the operation. Its bug selected a state from before them. | A |
 | `RetainedStateTest.StateAtAnyTimeHasEachTransactionWhole` | It logs a cut every 300 ms, and samples 4 s instead of 0.4 s. | A |

@@ -40,7 +40,7 @@ with Deployment() as deployment:
         operation_ids.append(connection.publish_part("table", name)["operation_id"])
         time.sleep(1.5)  # The leaders log a cut every 15 s.
     time.sleep(3)
-    wrong_count = 0
+    wrong_count = max_part_count = 0
     for index, operation_id in enumerate(operation_ids):
         status, report = connection.send_json(
             "POST",
@@ -54,11 +54,13 @@ with Deployment() as deployment:
         restored_names = [
             part["name"] for part in connection.list_page(f"restored_{index}")["parts"]
         ]
+        max_part_count = max(max_part_count, len(restored_names))
         if status == 200 and restored_names != names[: min(index, len(restored_names))]:
             wrong_count += 1
             print(f"before {names[index]}: {' '.join(name[-2:] for name in restored_names)}")
 report_findings(
     [f"{wrong_count} of {len(names)} restores gave a state that did not precede their operation"]
-    * (wrong_count > 0),
+    * (wrong_count > 0)
+    + ["no restore has a part, although the publishes span 30 s"] * (max_part_count == 0),
     "each restore gave a state before its operation",
 )
