@@ -11,5 +11,8 @@ The target had the first of the two records of its intent, so the repair did not
 
 **Test.** `KnownBugAnExchangeWithLostRecordsOnBothSidesLosesParts` runs that seed, and is skipped if the seed no longer reaches the bug.
 
-**A related case**, also open, is seed 2096 at 1cca64d2. All intents and the decision of the exchange are intact, but one shard has lost the resolution of an earlier removal. The repair completes the exchange, and the next
-leader then resolves the earlier intent again, which removes two parts that the exchange has brought. The cause was read from the trace, and has no test.
+**A related case is fixed:** seed 2096 at 82e3767d. The intents and the decision of the exchange were intact. One shard had lost the resolution of an earlier drop, whose home had lost the removal of its decision. The repair
+leaves a drop to the leader, and looked for outdated intents only before it completed the exchange. So readers and the next leader applied the drop to the parts that the exchange had delivered.
+
+`RemoveIntentsBeforeMove` now removes each intent that precedes a completed move, and its transaction counts as divided. Applying the drop first was not chosen, since only a leader's resolution creates its undo. Parts that the
+lost resolution had dropped can therefore reappear, as after any lost removal. `ADropWithALostResolutionRemovesNoPartOfALaterExchange` fails without the fix.

@@ -54,6 +54,22 @@ bool TakesPartInMove(const pb::Intent& intent, const pb::ShardMap& map, uint32_t
          (intent.has_map() && (number == 0 || is_in_generation(generation - 1)));
 }
 
+// S40: a move locks all names, so an intent with a version up to `move_position` has lost its
+// resolution. A second resolution would remove or replace parts that the move has delivered.
+Status RemoveIntentsBeforeMove(Salvage& salvage, uint64_t move_position,
+                               SharedTransactions& transactions) {
+  for (const PartPointer& part : ListSalvagedParts(salvage, kIntentPrefix)) {
+    pb::Intent intent;
+    ParseControlPart(*part, intent);
+    if (!intent.has_map() && !intent.has_transfer() && intent.has_first_version() &&
+        intent.first_version().index() <= move_position) {
+      DEED_RETURN_IF_ERROR(RemoveIntent(salvage, intent.try_id()));
+      transactions.RemovePendingIntent(intent.try_id(), salvage.replica.id().namespace_name());
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 MoveRepair::MoveRepair(RepairContext& context, TermDirectory& directory, const TraceSummary& trace,
@@ -223,7 +239,9 @@ Task<Status> MoveRepair::ApplyMove(const MoveTry& move, SharedTransactions& tran
   Replay replay{move};
   FindReceivers(replay);
   std::map<std::string, std::vector<PartPointer>> departed_parts;
-  for (const std::string& shard : std::views::keys(replay.receivers)) {
+  for (const auto& [shard, receiver] : replay.receivers) {
+    DEED_CO_RETURN_IF_ERROR(
+        RemoveIntentsBeforeMove(*damaged_shards_.at(shard), receiver.position, transactions));
     DEED_CO_ASSIGN_OR_RETURN(departed_parts[shard], RemoveDepartingParts(replay, shard));
   }
   if (!replay.receivers.empty()) {

@@ -81,6 +81,10 @@ void SharedTransactions::AddResolution(uint64_t try_id, const std::string& shard
   partners_[shard] = partners;
 }
 
+void SharedTransactions::RemovePendingIntent(uint64_t try_id, const std::string& shard) {
+  tries_[try_id].shares[shard].is_pending = false;
+}
+
 void SharedTransactions::AddPendingPart(const std::string& shard, const SerializedPart& part) {
   if (Try* transaction = IsTransactionPart(part.name()) ? AddPart(shard, part.Decode()) : nullptr) {
     transaction->time_ms = UINT64_MAX;

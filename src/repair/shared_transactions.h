@@ -41,6 +41,9 @@ class SharedTransactions {
   // The repair has applied the share of the damaged `shard`, which has `partners` now.
   void AddResolution(uint64_t try_id, const std::string& shard, const PartnerTable& partners);
 
+  // The repair has removed the intent of the damaged `shard` without applying it.
+  void RemovePendingIntent(uint64_t try_id, const std::string& shard);
+
   // The repair has removed a part for a LostRemoval. Its rows may have come from a lost binding.
   void ForbidUndo() { is_undo_forbidden_ = true; }
 

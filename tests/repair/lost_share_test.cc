@@ -1,7 +1,9 @@
 // A repair completes a transaction that has lost one record, and lists the parts of a divided one
 // that it cannot copy (S108).
+#include "catalog/internal_parts.h"
 #include "repair/hidden_namespaces.h"
 #include "repair/removed_parts.h"
+#include "sim/stored_message.h"
 #include "tests/repair/repair_fixture.h"
 
 namespace deed {
@@ -105,6 +107,34 @@ TEST(LostShareTest, ALostRemovalIsNotRepeatedIfABindingIsLostToo) {
   pool.Repair(kDiscard);
   EXPECT_THAT(pool.ListStoredNames("source"), ElementsAre("earlier"));
   EXPECT_THAT(pool.ListStoredNames("third"), ElementsAre("earlier"));
+}
+
+TEST(LostShareTest, ADropWithALostResolutionRemovesNoPartOfALaterExchange) {
+  LostShareCluster pool;
+  sim::SimNode& source = *pool.leaders["source"];
+  ASSERT_THAT(Publish(source, "source", "part-dropped"), IsCommitted());
+  ASSERT_THAT(Publish(*pool.leaders["target"], "target", "part-exchanged"), IsCommitted());
+  std::vector<std::string> keys = pool.RecordSegments(source, [&] {
+    return Commit(source, {{Drop{"source", "part-"}, Remove{"target", "earlier"}}});
+  });
+  std::ranges::copy(pool.CommitAndCrash("source", {{ExchangeNamespaces{"source", "target"}}}),
+                    std::back_inserter(keys));
+  const auto removes_intent_or_decision = [](const pb::Change& change) {
+    return std::ranges::any_of(change.removed(), [](const pb::Part& part) {
+      return part.name().starts_with(kIntentPrefix) || part.name().starts_with(kDecisionPrefix);
+    });
+  };
+  std::erase_if(keys, [&](const std::string& key) {
+    const auto segment = sim::DecodeOrAbort<pb::Segment>(pool.GetObjects().Get(key)->body);
+    return std::ranges::none_of(segment.changes(), removes_intent_or_decision);
+  });
+  pool.DeleteObjects(keys);
+  pool.Repair(kDiscard);
+  EXPECT_THAT(pool.ListStoredNames("source"), ElementsAre("part-exchanged"));
+  EXPECT_THAT(pool.ListStoredNames("target"), ElementsAre("earlier"));
+  EXPECT_THAT(pool.ListStoredNames(kLostNamespace),
+              Contains(testing::StartsWith("target/earlier/")));
+  EXPECT_THAT(pool.FindProblems(), IsEmpty());
 }
 
 TEST(LostShareTest, PartOfADividedRenameIsListedIfItsBytesAreDeleted) {
