@@ -135,17 +135,33 @@ Duration Fleet::DelayStoreEvent(Server& server, SimNode& node, const StoreEvent&
   return std::max(server.stall_end_time - now, link_delay * (is_new ? 3 : 1));
 }
 
-// A request waits for the bytes of all earlier requests and replies.
-Duration Fleet::ReserveStoreTime(const StoreEvent& event) {
+// Returns the shard that serves `event` of the node `index`. See ShardSet for key groups.
+size_t Fleet::GetStoreShard(size_t index, const StoreEvent& event) {
+  constexpr size_t kGroupSuffixBytes = 3;
+  if (!parameters_.is_store_sharded) {
+    return 0;
+  }
+  const std::string group(
+      event.key.substr(0, event.key.size() - std::min(event.key.size(), kGroupSuffixBytes)));
+  if (event.method == StoreMethod::kPut) {
+    store_shards_by_key_group_.try_emplace(group, GetMachine(index));
+  }
+  const auto entry = store_shards_by_key_group_.find(group);
+  return entry != store_shards_by_key_group_.end() ? entry->second : GetMachine(index);
+}
+
+// A request waits for the bytes of all earlier requests and replies of its shard.
+Duration Fleet::ReserveStoreTime(size_t index, const StoreEvent& event) {
   if (parameters_.store_mib_per_second == 0) {
     return Duration::zero();
   }
   const TimePoint now = runtime_.GetTime();
   const double size_mib =
       static_cast<double>(event.body_bytes + kMessageOverheadBytes) / kBytesPerMib;
-  store_idle_time_ = std::max(store_idle_time_, now) +
-                     std::chrono::ceil<Duration>(size_mib / parameters_.store_mib_per_second * 1s);
-  return event.is_reply ? Duration::zero() : store_idle_time_ - now;
+  TimePoint& idle_time = store_idle_times_[GetStoreShard(index, event)];
+  idle_time = std::max(idle_time, now) +
+              std::chrono::ceil<Duration>(size_mib / parameters_.store_mib_per_second * 1s);
+  return event.is_reply ? Duration::zero() : idle_time - now;
 }
 
 Duration Fleet::ReserveLogQueueTime(const StoreEvent& event) {
@@ -203,8 +219,8 @@ Task<> Fleet::StartNode(size_t index) {
                    kStoreMethodNames[std::to_underlying(event.method)], event.key, event.body_bytes,
                    event.is_reply ? GetCodeName(event.code) : "sent");
       }
-      return std::max({DelayStoreEvent(servers_[index], node, event), ReserveStoreTime(event),
-                       ReserveLogQueueTime(event)});
+      return std::max({DelayStoreEvent(servers_[index], node, event),
+                       ReserveStoreTime(index, event), ReserveLogQueueTime(event)});
     });
     if ((co_await SpawnFuture(node.tasks(), node.Start()).Take()).ok()) {
       servers_[index].node = &node;

@@ -197,7 +197,8 @@ class Fleet {
   NodeConfig CreateConfig(size_t index);
   // Returns the time for which the event waits.
   Duration DelayStoreEvent(Server& server, SimNode& node, const StoreEvent& event);
-  Duration ReserveStoreTime(const StoreEvent& event);
+  size_t GetStoreShard(size_t index, const StoreEvent& event);
+  Duration ReserveStoreTime(size_t index, const StoreEvent& event);
   Duration ReserveLogQueueTime(const StoreEvent& event);
   Task<> ShareCores(size_t machine);
 
@@ -208,10 +209,12 @@ class Fleet {
   Duration ended_node_cpu_time_{};
   std::map<size_t, double> stolen_fractions_;  // By machine.
   double opened_connection_count_ = 0;
-  TimePoint store_idle_time_;  // When the queue of Parameters::store_mib_per_second is empty.
   LogQueueCapacity log_queue_capacity_;
   TimePoint log_queue_idle_time_;
   uint64_t log_request_count_ = 0;
+  // By shard of the store: when its queue of Parameters::store_mib_per_second is empty.
+  std::map<size_t, TimePoint> store_idle_times_;
+  std::map<std::string, size_t> store_shards_by_key_group_;
   Cluster cluster_;
   SimRuntime runtime_{cluster_.scheduler()};
   TaskScope core_schedulers_{runtime_};

@@ -160,6 +160,10 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
   app.add_option("--store-mib", parameters.store_mib_per_second,
                  "If positive, the MiB/s of the whole store, whose requests share one queue")
       ->check(CLI::Range(0.0, 1e6));
+  app.add_flag("--sharded-store", parameters.is_store_sharded,
+               "--store-mib is that of one shard for each machine, which owns the keys that the "
+               "machine writes first, as in the sharded emulator")
+      ->needs("--store-mib");
   app.add_option("--latency-correlation", latency.correlation, "Among the store requests of a node")
       ->check(CLI::Range(0.0, 1.0));
   app.add_flag("--late-visibility", parameters.store.has_late_visibility,

@@ -67,6 +67,7 @@ struct Parameters {
   ShardingTuning sharding;
   StoreModelOptions store{.latency = kS3Latency};
   double store_mib_per_second = 0;
+  bool is_store_sharded = false;
   bool has_zonal_logs = false;
   bool uses_commit_witness = true;
   int zonal_flush_wait_ms = static_cast<int>(LogOptions().zonal_flush_wait / 1ms);
