@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "attempt/request_context.h"
 #include "format/envelope.h"
 #include "zonal/fan_out.h"
 
@@ -20,7 +21,7 @@ struct SlotCopy {
 };
 
 // `request` is for a whole object or a suffix.
-Task<Result<SlotCopy>> ReadSlotCopy(PoolAccess& pool, GetRequest request, TimePoint deadline);
+Task<Result<SlotCopy>> ReadSlotCopy(PoolAccess& pool, GetRequest request, RequestContext context);
 
 // The same with a check of the bucket's identity (S51).
 Task<Result<SlotCopy>> ReadZonalCopy(ZonalBucket& bucket, GetRequest request, TimePoint deadline);
