@@ -8,7 +8,7 @@ Latencies are p50 / p99 in ms. Figures are from `deed-load-sim` with seed 1, unl
 2. On 300 real nodes with parts of 1 KiB, zonal logs collapsed to a median of 2 s. One store machine sent 565 MB/s, and the next 47.
 3. `zonal-fallback = false` acknowledged two copies, and lost a commit if one of them was deleted.
 
-## The cause of the collapse
+## The cause of the collapse of 0.6.0
 
 Every answer of a bucket was followed by a read of its `identity` (S51). The counts are from `deed-load-sim zonal --nodes 300 --part-median-bytes 1024 --part-p99-bytes 1024 --cold-start --warmup 8 --duration 5 --trace-store`.
 
@@ -23,7 +23,7 @@ Every answer of a bucket was followed by a read of its `identity` (S51). The cou
 | Publish; resolve | 63 / 105; 44 / 93 | 28 / 47; 13 / 36 |
 
 The sharded emulator keeps a key on one machine, and ignores the bucket when it chooses that. So one machine of 8 cores was offered more requests than all 30 get for standard logs, and each commit waited for two of them. Hedges added to
-that. The simulator has no limit for a key, so it shows the counts but not the collapse, and only a fleet run can confirm that nothing else contributes. The limit of one key on AWS is unknown.
+that. The simulator has no limit for a key, so it shows the counts but not the collapse. The fleet has since shown [a second cause](#the-fleet-still-collapses). The limit of one key on AWS is unknown.
 
 ## The design
 
@@ -55,6 +55,50 @@ In 0.6.0, a read that found the writer's own copy concluded nothing, and was rep
 
 While logs merge, the moves of tables raise the p99 of a window to 80 or more, since a binding is in the standard bucket. Four real nodes were measured only on a machine with a load near 60. In three alternating runs, their median
 publish took 157, 174 and 178 ms with 0.6.0, and 70, 85 and 61 ms now.
+
+## The fleet still collapses
+
+Run [F4](time-0.7.0.md) had this design on 300 real nodes, with 40,000 parts of 1 KiB a second. A publish took **73 / 30,896**, with 33,861 unresolved operations, 30 errors and no violation. Standard logs took 85 / 193.
+The simulated 28 / 47 above is of the first 13 s, in which few tables move, and of a store without a limit on its throughput.
+
+**The hot spot is no longer one key, but the logs of one machine.** The sharded emulator keeps all four copies of a segment on the store machine of its writer. Its statistics cover only the standard bucket:
+
+| Standard bucket | The saturated store machine | The other 29 |
+|---|---|---|
+| Sent MB/s, of all four buckets | 258 | 28 at the median |
+| GETs of logs in the whole run; MiB read | 49,541; 838 | At most 25,184; 515, and otherwise at most 110 |
+| GETs of bindings, of which each has about 100 | 68,129 | At most 1,144 |
+| PUTs a second while measured | 4 to 43 | About 430, on the three that were inspected |
+
+So other nodes kept reading its segments, while its ten leaders could hardly write. The lookups of their tables' bindings waited in the same queue, which explains the leader searches that timed out. The nodes received 198 MB/s from zonal buckets,
+which a hot identity, read with a range of one byte, cannot explain. On four inspected machines, the p99 of a window had fallen to 110 to 130 after 7 s, which is when logs begin to merge. It was about 300 to 1,400 for the next 14 s, and then seconds.
+The counters do not show which readers dominated: moves, takeovers, or reads from the store. This is [a known failure](bugs/saturated_store_machine_does_not_recover.md), which zonal logs reach without a fault.
+
+**A load of a zonal log is expensive.** It reads each slot from three buckets, and from the standard bucket too if the slot is empty or they take 50 ms. It reads up to 64 slots beyond the end, and writes to decide the slots that are in flight.
+In the simulator, the largest loads take 500 to 680 GETs, 2 to 6 MiB and about 0.6 s, and up to half of the GETs find nothing. On a saturated store they take 1,200 to 1,800 GETs, 7 to 20 MiB and 3 to 8 s, since the log grows meanwhile. Moves continue to start.
+
+`--sharded-store` now gives the simulator a queue for each store machine. The figures are of `deed-load-sim zonal --nodes 40 --machines 4 --part-median-bytes 1024 --part-p99-bytes 1024 --cold-start --warmup 6 --duration 18 --settle-timeout 5
+--sharded-store --store-mib 85`. That limit was chosen to be near saturation, and is not calibrated: 30 nodes have a p99 of 137 at 110 MiB/s. It shows a degradation, but no unresolved operation.
+
+| Variant | Publish | Resolve |
+|---|---|---|
+| Before [the request window](request-window.md) | 97 / 1,415 | 73 / 7,739 |
+| The same without merging of logs (`--busy-load 1e9`) | 31 / 359 | 16 / 614 |
+| The same with merging, and a read-ahead of 16 slots; rejected | 85 / 1,436 | 65 / 7,699 |
+| With the request window | 111 / 880 | 99 / 6,837 |
+| **And with the log's priority for slot checks** | 83 / 931 | 70 / 6,613 |
+| And for updates of mirrors; rejected | 133 / 1,083 | 117 / 9,415 |
+| Standard logs, with the request window | 70 / 150 | 45 / 104 |
+
+A leader's slot checks shared the 128 control connections of a bucket with its loads of other logs. In F4, the p99 was 1.6 s for a connection, and over 5 s for a read proof. They now use the log's connections, as those of standard logs do.
+That removes a priority inversion, but has no measured gain. Why some simulated resolves wait until the load ends was not traced.
+
+The emulator exaggerates the hot spot, since AWS would serve the four copies from four buckets. The amplification is the product's, and its effect on AWS is unknown. These designs were not built. The first two change S30 or S50, and need a model:
+
+- Read one copy of each slot below a position that the writer or a mirror reports. A restored process can leave a losing copy in one bucket, so the reader must verify the chain of attempt ids from a decided slot.
+- Let a planned move read only up to a position that the leader names. It then neither searches for the end nor decides slots in flight.
+- Move a table without a load of its log, by sending its state to the successor.
+- Give the emulator an owner for each bucket's copy. That forwards most zonal requests between store machines, which already use 4.3 of their 8 cores.
 
 ## Rejected
 
