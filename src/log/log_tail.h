@@ -133,7 +133,6 @@ class LogTail {
   bool is_writer_stopped_ = false;
   bool has_fence_ = false;  // This sealer has completed the write of the head and the revocation.
   bool view_follows_fence_ = false;
-  std::map<uint64_t, SlotObject> own_seals_;  // By slot. They are proven, so no walk reads them.
   bool has_refresh_request_ = false;          // A caller of Refresh waits for the next walk.
   bool has_poll_request_ = false;             // So does a caller of Refresh or PollView.
   uint64_t requested_position_ = 0;           // The greatest argument of ReadUpTo.
