@@ -277,6 +277,7 @@ Result<std::vector<PartPointer>> MoveRepair::RemoveDepartingParts(const Replay& 
   });
   std::vector<PartPointer> retained_parts;  // S65
   for (const PartPointer& part : parts) {
+    ledger_.RecordDeparture(namespace_name, part);
     if (!receiver.has_resolution && part->GetFields().GetBoundIndex() <= view_index) {
       retained_parts.push_back(CreateRetainedPart(*part, receiver.position));
     }

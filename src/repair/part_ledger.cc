@@ -18,6 +18,11 @@ void PartLedger::AccountForPart(const SerializedPart& part) {
   accounted_keys_.insert(GetPartIdentity(part, part.name()));
 }
 
+void PartLedger::RecordDeparture(std::string_view namespace_name, PartPointer part) {
+  accounted_keys_.erase(GetPartIdentity(*part, part->name()));
+  AddShownPart(namespace_name, std::move(part));
+}
+
 std::vector<UnboundPart> PartLedger::ListUnaccountedParts() const {
   std::vector<UnboundPart> parts;
   absl::flat_hash_set<std::string> listed_keys;

@@ -23,6 +23,9 @@ class PartLedger {
   // A shard has `part` after the repair, or an intact record has removed or replaced it.
   void AccountForPart(const SerializedPart& part);
 
+  // A move takes `part` out of its shard, so its arrival by an earlier move no longer keeps it.
+  void RecordDeparture(std::string_view namespace_name, PartPointer part);
+
   // Returns each of the other shown parts once.
   std::vector<UnboundPart> ListUnaccountedParts() const;
 
