@@ -113,7 +113,7 @@ The prototype fenced as soon as a leader that had lately answered refused a conn
 A refusal without a FIN now gets a release request, so the third path, which only watched the log, is gone.
 
 The first version broke S131. If the first walk ended while the fence was in flight, the sealer took its view for one that followed the fence. That race existed before, but needed a sealer without a view, which was rare.
-No test failed; it showed while reading the code. Each view now records whether its last slots were read after the fence and the revocation. That also saves the second walk of a long log. A sealer does not read its own seals back either.
+No test failed; it showed while reading the code. Each view now records whether its last slots were read after the fence and the revocation. That also saves the second walk of a long log. Omitting the read of its own seals was reverted, since `NoSealSucceedsThroughACache` needs it.
 
 ### Witnesses
 

@@ -16,3 +16,6 @@ leaves a drop to the leader, and looked for outdated intents only before it comp
 
 `RemoveIntentsBeforeMove` now removes each intent that precedes a completed move, and its transaction counts as divided. Applying the drop first was not chosen, since only a leader's resolution creates its undo. Parts that the
 lost resolution had dropped can therefore reappear, as after any lost removal. `ADropWithALostResolutionRemovesNoPartOfALaterExchange` fails without the fix.
+
+**So is seed 1656** at 0f559ee2. The decision of a third exchange was intact, and one table had lost its intent. The repair removed the other table's parts, and copied none, since it had accounted for them when it
+replayed an earlier exchange. A departure now revokes that. Only the seed showed it, and it has no test of its own.

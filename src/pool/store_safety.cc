@@ -93,6 +93,19 @@ Task<Status> FindZonalDefect(PoolAccess& pool, TimePoint deadline) {
   co_return co_await RunInParallel(pool.runtime, kZonalBucketCount, kZonalBucketCount, check);
 }
 
+// Returns the first error of `run_check(0)` and `run_check(1)`, but lets both end. A write that is
+// cancelled may be applied after the deletion of its key.
+Task<Status> RunBothChecks(Runtime& runtime, std::function<Task<Status>(size_t)> run_check) {
+  Status first_error;
+  std::ignore = co_await RunInParallel(runtime, 2, 2, [&](size_t index) -> Task<Status> {
+    if (Status status = co_await run_check(index); first_error.ok()) {
+      first_error = std::move(status);
+    }
+    co_return Status();
+  });
+  co_return first_error;
+}
+
 // Each read precedes a write and is repeated after it, so a cache of any reply is noticed.
 class ConsistencyCheck {
  public:
@@ -150,7 +163,7 @@ class ConsistencyCheck {
   // Sends a write on the false condition `base`, beside the reads.
   Task<Status> VerifyRejectionAndReads(StoredRevision base) {
     false_write_ = PrepareOverwrite(pool_, key_, base, "").second;
-    co_return co_await RunInParallel(pool_.runtime, 2, 2, [&](size_t index) {
+    co_return co_await RunBothChecks(pool_.runtime, [&](size_t index) {
       return index == 0 ? VerifyRejection(pool_, false_write_, deadline_) : VerifyReads();
     });
   }
@@ -279,7 +292,7 @@ Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline) {
     const TimePoint start_time = pool.runtime.GetTime();
     ProbeObjects objects(pool);
     ConsistencyCheck check(pool, objects.CreateKey(), deadline);
-    status = co_await RunInParallel(pool.runtime, 2, 2, [&](size_t index) {
+    status = co_await RunBothChecks(pool.runtime, [&](size_t index) {
       return index == 0 ? check.Run() : CheckChecksums(pool, objects, deadline);
     });
     has_verdict = status.code() != StatusCode::kMisconfigured ||
