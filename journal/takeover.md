@@ -113,7 +113,7 @@ The prototype fenced as soon as a leader that had lately answered refused a conn
 A refusal without a FIN now gets a release request, so the third path, which only watched the log, is gone.
 
 The first version broke S131. If the first walk ended while the fence was in flight, the sealer took its view for one that followed the fence. That race existed before, but needed a sealer without a view, which was rare.
-No test failed; it showed while reading the code. Each view now records whether its last slots were read after the fence and the revocation. That also saves the second walk of a long log. Omitting the read of its own seals was reverted, since `NoSealSucceedsThroughACache` needs it.
+No test failed; it showed while reading the code. Each view now records whether its last slots were read after the fence and the revocation. That also saves the second walk of a long log. A sealer reads its own seals back beside the head, and not before it. Omitting that read failed `NoSealSucceedsThroughACache`.
 
 ### Witnesses
 
@@ -159,3 +159,8 @@ Each is one run, on other machines than those of 0.6.0, and without the store's 
 - **A rolling restart** moves each table with three writes in a row.
 
 [The handover of whole logs](log-handover.md) removes two of the writes. The grace can go only once calls can pass through the store.
+
+## A move to a node that begins to leave
+
+Seed 1 of `idle_namespaces` shut down in 2.3 s against its limit of 2. The node had accepted a table just before, and asked for its release after it had begun to leave. A second round of the handover then took 0.6 s.
+A receiver now checks that again after its load. Judging the median of five seeds instead was proposed first, and the review rejected it as weaker.

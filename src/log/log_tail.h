@@ -110,6 +110,7 @@ class LogTail {
   Task<Result<SegmentPointer>> LoadCopy(const SlotReads& later_reads, TimePoint deadline);
   pb::SegmentLink GetLastLink() const;
   bool FollowsLastSegment(const pb::Segment& segment) const;
+  Task<Status> ReadOwnSeals(TimePoint deadline);
   Task<Status> CreateSealAt(uint64_t sequence, uint64_t end_position, TimePoint deadline);
   Status InspectSlotAfterEnd(const Result<SlotObject>& slot);
   Task<Status> InspectSlotsAfterEnd(SlotReads reads);
@@ -133,6 +134,7 @@ class LogTail {
   bool is_writer_stopped_ = false;
   bool has_fence_ = false;  // This sealer has completed the write of the head and the revocation.
   bool view_follows_fence_ = false;
+  std::map<uint64_t, SlotObject> own_seals_;  // By slot. They are proven, so no walk reads them.
   bool has_refresh_request_ = false;          // A caller of Refresh waits for the next walk.
   bool has_poll_request_ = false;             // So does a caller of Refresh or PollView.
   uint64_t requested_position_ = 0;           // The greatest argument of ReadUpTo.

@@ -281,6 +281,11 @@ Task<Result<Takeover::State>> Takeover::AskForRelease(TimePoint deadline) {
   if (!is_current) {
     co_return State::kProbingLeader;
   }
+  // A node that has begun to leave during the load would have to hand the shard over again.
+  if (is_planned_move_ && dependencies_.policy.is_leaving()) {
+    leader_ = GetBoundRoute();
+    co_return State::kFoundRemoteLeader;
+  }
   PeerRequest request;
   request.message.set_namespace_name(shard_.namespace_name());
   request.message.set_release_term(loaded_term_);

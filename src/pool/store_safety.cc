@@ -93,17 +93,25 @@ Task<Status> FindZonalDefect(PoolAccess& pool, TimePoint deadline) {
   co_return co_await RunInParallel(pool.runtime, kZonalBucketCount, kZonalBucketCount, check);
 }
 
-// Returns the first error of `run_check(0)` and `run_check(1)`, but lets both end. A write that is
-// cancelled may be applied after the deletion of its key.
-Task<Status> RunBothChecks(Runtime& runtime, std::function<Task<Status>(size_t)> run_check) {
-  Status first_error;
-  std::ignore = co_await RunInParallel(runtime, 2, 2, [&](size_t index) -> Task<Status> {
-    if (Status status = co_await run_check(index); first_error.ok()) {
-      first_error = std::move(status);
+// Returns the first error of `run_check(0)` and `run_check(1)`. The other check gets some time to
+// end, since a write that is cancelled may be applied after the deletion of its key.
+Task<Status> RunBothChecks(Runtime& runtime, TimePoint deadline,
+                           std::function<Task<Status>(size_t)> run_check) {
+  const Future<Status> first_error;
+  const auto run = [&](size_t index) -> Task<Status> {
+    if (Status status = co_await run_check(index); !status.ok() && !first_error.IsReady()) {
+      first_error.Set(std::move(status));
     }
     co_return Status();
-  });
-  co_return first_error;
+  };
+  const auto wait_after_error = [&]() -> Task<Status> {
+    co_await first_error.Wait();
+    co_await Sleep(runtime,
+                   std::min<Duration>(kInitialProbeTimeout, (deadline - runtime.GetTime()) / 4));
+    co_return Status();
+  };
+  std::ignore = co_await Race(runtime, RunInParallel(runtime, 2, 2, run), wait_after_error());
+  co_return first_error.IsReady() ? first_error.Get() : Status();
 }
 
 // Each read precedes a write and is repeated after it, so a cache of any reply is noticed.
@@ -163,7 +171,7 @@ class ConsistencyCheck {
   // Sends a write on the false condition `base`, beside the reads.
   Task<Status> VerifyRejectionAndReads(StoredRevision base) {
     false_write_ = PrepareOverwrite(pool_, key_, base, "").second;
-    co_return co_await RunBothChecks(pool_.runtime, [&](size_t index) {
+    co_return co_await RunBothChecks(pool_.runtime, deadline_, [&](size_t index) {
       return index == 0 ? VerifyRejection(pool_, false_write_, deadline_) : VerifyReads();
     });
   }
@@ -292,7 +300,7 @@ Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline) {
     const TimePoint start_time = pool.runtime.GetTime();
     ProbeObjects objects(pool);
     ConsistencyCheck check(pool, objects.CreateKey(), deadline);
-    status = co_await RunBothChecks(pool.runtime, [&](size_t index) {
+    status = co_await RunBothChecks(pool.runtime, deadline, [&](size_t index) {
       return index == 0 ? check.Run() : CheckChecksums(pool, objects, deadline);
     });
     has_verdict = status.code() != StatusCode::kMisconfigured ||
