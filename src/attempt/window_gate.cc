@@ -9,7 +9,7 @@ namespace deed {
 namespace {
 
 // A pool has fewer active ranges, but the source of an import may have any keys.
-constexpr size_t kMaxKeyRangeCount = 4096;
+constexpr size_t kMaxWindowRangeCount = 4096;
 constexpr Duration kCleanupInterval = 10s;
 
 // While the store throttles, data yields to takeovers, and both to the log. The least windows of
@@ -219,7 +219,7 @@ std::shared_ptr<WindowGate> WindowSet::SelectGate(std::string_view key, Priority
       return entry.second.use_count() == 1 && entry.second->window().IsIdle(now);
     });
   }
-  if (windows.ranges.size() >= kMaxKeyRangeCount) {
+  if (windows.ranges.size() >= kMaxWindowRangeCount) {
     return windows.bucket;
   }
   return windows.ranges[std::string(range)] =
