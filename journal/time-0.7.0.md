@@ -79,6 +79,17 @@ a rolling restart delays the packets of most machines by 7 to 22 ms, so a fixed 
 The last column looked like a regression against the table of 0.6.0, which is why both versions then ran on one set of machines. Its set had two or three machines that lost three to four cores.
 During the restart, one of them still led 1,000 operations a second at 1.2 / 5.3 s. The killed leader of F1 gave no usable figure: the sampled calls committed within 164 ms, which is less than a takeover.
 
+## With the window, on the slowest machines
+
+Two further runs had `a9daa3c7`. On their set, a third of the machines lost three cores each, and a peer call took 13 ms at the median instead of 4. Version 0.6.0 did not run there, so **a regression is not excluded**.
+
+| Run | Healthy | Stolen | Events |
+|---|---|---|---|
+| H1: marked | 130 / 424, $1.57; a bare PUT took 74 / 226 | 4.2 | The brownout had 201 / 631, with 5% fewer requests. A killed leader's tables committed after 1.0 s, and the last after 1.1 s. |
+| H2 | 140 / 802 | 4.5 | A lost zone had a p99 of 7.4 s, and its last table committed after 12.6 s. **The rolling restart collapsed,** with a p99 of 42 s and 69,872 unresolved operations. |
+
+H2 was ended by a timeout while it settled, so its figures are those of half of the machines of nodes. Neither run reported a violation.
+
 ## Next
 
 1. Move tables away from a machine whose packets are slow beside those of its peers, and lower the CPU time that makes it slow.
